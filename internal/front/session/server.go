@@ -75,17 +75,16 @@ type Server struct {
 
 type worker struct {
 	*exec.Worker
-	host        host.Host
-	line        []*session // with input to read
-	turn        *loop.Task
-	answerLine  []*session
-	turnsPassed int
-	answerTurn  *loop.Task
-	office      *across.Office
-	turnover    conn.Turnover
-	audience    audience
-	steps       [1]exec.Step // see executeOne
-	lookahead   lookahead
+	host       host.Host
+	line       []*session // with input to read
+	turn       *loop.Task
+	answerLine []*session
+	answerTurn *loop.Task
+	office     *across.Office
+	turnover   conn.Turnover
+	audience   audience
+	steps      [1]exec.Step // see executeOne
+	lookahead  lookahead
 }
 
 // NewServer returns a server with no connections.

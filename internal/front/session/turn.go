@@ -14,10 +14,6 @@ const groupBytes = 4 << 10
 // answersInTurn is how many connections a round gives their held replies.
 const answersInTurn = 16
 
-// mostTurnsPassed is for how many rounds new requests gather while replies are being given. Otherwise each round would
-// run the few that the last one's replies had brought, and send the replicas a packet for them.
-const mostTurnsPassed = 8
-
 // Sessions with input wait in line for their worker, which serves the line in short turns.
 //
 // A write passes through some worker five times before it is answered: to be run, sent, logged,
@@ -41,12 +37,6 @@ func (w *worker) enqueue(s *session) {
 }
 
 func (w *worker) takeTurn() {
-	if len(w.answerLine) > answersInTurn && w.turnsPassed < mostTurnsPassed {
-		w.turnsPassed++
-		w.turn.Post()
-		return
-	}
-	w.turnsPassed = 0
 	served := 0
 	for until := w.host.Now().Add(exec.TurnTime); served < len(w.line); {
 		group := w.line[served:]
