@@ -94,9 +94,6 @@ func (j *Journal) writeNext(observe func(took time.Duration)) bool {
 	j.syncTook.Store((j.syncTook.Load() + int64(took)) / 2)
 	j.settle()
 	observe(took)
-	if rest := 500*time.Microsecond - took; rest > 0 && len(j.batch.bytes) < 4*host.BlockBytes { // so that the next has less padding
-		j.host.Sleep(rest)
-	}
 	return true
 }
 
