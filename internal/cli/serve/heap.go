@@ -19,10 +19,10 @@ const ballastBytes = 24 << 20
 
 // heapLimit gives way to what is live, such as the buffers of ten thousand connections: a limit below that would have the collector run without end.
 // A few huge buffers cost it nothing to collect, so they get little room for garbage.
-func heapLimit(h heap) int64 {
+func heapLimit(h heap, target int64) int64 {
 	const runtimeBytes, step = 32 << 20, 8 << 20 // in steps, since a change stops the world
 	garbage := min(h.live/4, max(4*h.scanned, 2*step))
-	return max(heapTarget.Load(), int64(h.live+garbage+runtimeBytes)/step*step)
+	return max(target, int64(h.live+garbage+runtimeBytes)/step*step)
 }
 
 // heap is the runtime's account of it, in bytes but for percent.
@@ -74,7 +74,7 @@ func tendHeap(ctx context.Context, pages *hugePages) {
 			debug.SetGCPercent(int(percent))
 			h = readHeap()
 		}
-		if limit := heapLimit(h); limit != int64(h.limit) && os.Getenv("GOMEMLIMIT") == "" {
+		if limit := heapLimit(h, heapTarget.Load()); limit != int64(h.limit) && os.Getenv("GOMEMLIMIT") == "" {
 			debug.SetMemoryLimit(limit)
 			h = readHeap()
 		}

@@ -40,3 +40,19 @@ func TestHugeStepsTakeTurnsButOutwaitNoFrozenPeer(t *testing.T) {
 		t.Errorf("behind a frozen peer, a step waited %v", waited)
 	}
 }
+
+func TestATurnThatIsKeptLastsThroughLaterSteps(t *testing.T) {
+	const stepBytes = 16 << 20
+	world := simhost.NewWorld(1)
+	defer world.Close()
+	ls := &Links{host: world.NewMachine("m").Boot()}
+	ls.Keeper = &keeper.Keeper{Config: keeper.Config{Env: &partition.Env{LargeBudget: 2 * stepBytes}}}
+	drafting, other := hugeTurn{links: ls, all: &ls.hugeIn}, hugeTurn{links: ls, all: &ls.hugeIn}
+	for _, bytes := range []int{0, 50, 0, stepBytes, 0, 50} { // as a connection reports a header, a record and the end
+		drafting.keep(bytes)
+	}
+	world.After(time.Second, drafting.end)
+	if other.next(stepBytes); world.Now() < time.Second || ls.hugeIn.Load() != stepBytes {
+		t.Errorf("the next step began at %v, with %d bytes held", world.Now(), ls.hugeIn.Load())
+	}
+}
