@@ -52,6 +52,10 @@ func (s subject) timeMove(ctx context.Context, begin func() error, done func(*ad
 	if err != nil {
 		return outcome{}, err
 	}
+	first, err := s.output()
+	if err != nil {
+		return outcome{}, err
+	}
 	had := map[string]int64{}
 	for _, n := range before.Nodes {
 		had[n.Name] = size(n)
@@ -67,7 +71,9 @@ func (s subject) timeMove(ctx context.Context, begin func() error, done func(*ad
 		}
 		return done(now)
 	})
-	return o, err
+	last, outputErr := s.output()
+	o.note = fmt.Sprintf("wrote %.1f GB, with %.2f in journals", (last.disk-first.disk)/1e9, (last.records-first.records)/1e9)
+	return o, errors.Join(err, outputErr)
 }
 
 func data(n admin.Node) int64           { return n.MemoryBytes }

@@ -26,11 +26,14 @@ import (
 // writtenBytes is a write's key and value.
 const writtenBytes = 24 + 256
 
-// output is what all nodes have written.
+// output is what the running nodes have written.
 type output struct{ disk, records, syncs float64 }
 
 func (s subject) output() (sum output, _ error) {
 	for _, n := range s.Nodes() {
+		if !n.Up() {
+			continue
+		}
 		process, err := procfs.NewProc(n.Pid())
 		if err != nil {
 			return sum, err
