@@ -3,6 +3,7 @@ package script
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	lua "github.com/yuin/gopher-lua"
@@ -29,10 +30,17 @@ type vm struct {
 	frames [maxCallDepth]frame
 	depth  int
 
+	input     [2]inputList // KEYS and ARGV
 	callArgs  [][]byte
 	callReply resp.Writer
 
 	run
+}
+
+// inputList is a table with room for a few items, which spares most runs its allocation.
+type inputList struct {
+	table
+	room [8]lua.LValue
 }
 
 // run is the state of one script's run.
@@ -83,6 +91,7 @@ func (v *vm) reset() {
 	}
 	clear(v.callArgs[:cap(v.callArgs)])
 	v.setInput(lua.LFalse, lua.LFalse)
+	clear(v.input[:])
 	v.run, v.top, v.main.proto = run{}, 0, nil
 }
 
@@ -97,7 +106,7 @@ func (v *vm) execute(s *Script) (err error) {
 			_ = recover()
 		}
 	}()
-	keys, args := v.listOf(v.Keys), v.listOf(v.Args)
+	keys, args := v.fill(&v.input[0], v.Keys), v.fill(&v.input[1], v.Args)
 	v.setInput(keys, args)
 	v.held, v.main.proto = 0, s.proto
 	v.push(&v.main, keys, args, v.redisCall, v.toNumberFn)
@@ -109,13 +118,15 @@ func (v *vm) execute(s *Script) (err error) {
 	return nil
 }
 
-func (v *vm) listOf(items [][]byte) *table {
+func (v *vm) fill(l *inputList, items [][]byte) *table {
 	size := 0
 	for _, item := range items {
 		size += len(item)
 	}
 	v.allocate(size + len(items)*stringBytes)
-	t, text := v.newTable(len(items)), make([]byte, 0, size)
+	v.allocate(tableBytes + len(items)*slotBytes)
+	t, text := &l.table, make([]byte, 0, size)
+	t.items = slices.Grow(l.room[:0], len(items))[:len(items)]
 	for i, item := range items {
 		text = append(text, item...)
 		t.items[i] = lua.LString(stringOf(text[len(text)-len(item):]))
