@@ -1,4 +1,4 @@
-"""A node restarts under writers of 16 MiB values. Filling it takes nodes that are sized for 512 MiB past that."""
+"""A node restarts under writers of 16 MiB values that fill memory-limit. That can take a node past the 512 MiB it is sized for."""
 
 import os
 import time
@@ -12,8 +12,8 @@ nodes = rig.cluster(addrs, *flags, partitions=8)
 gateway, _ = rig.gateway(addrs)
 
 
-def write(partition):
-    conn, key = rig.Conn(gateway, 60), rig.key_of(partition, 8)
+def write(writer):
+    conn, key = rig.Conn(gateway, 60), f"{{{rig.key_of(writer % 8, 8)}}}{writer}"
     while True:
         conn.ask("SET", key, bytes(16 << 20))
 
@@ -22,8 +22,8 @@ def peak():
     return max(map(rig.peak_mib, nodes))
 
 
-for partition in range(8):
-    rig.background(write, partition)
+for writer in range(11):
+    rig.background(write, writer)
 for _ in range(4):
     rig.kill(nodes[2])
     time.sleep(4)

@@ -33,4 +33,21 @@ Earlier tries failed: dropping only the spare buffers changed nothing, and holdi
 | Through a gateway | 524 | 494 |
 | Direct | 643 | 509 |
 
-**What remains.** That leaves next to no margin in 512 MiB. The load alone takes about 400. `e2e/known/fills_of_huge_values_outgrow_a_small_node.py` stays until there is one, though it may hold.
+That left next to no margin. We had blamed the fills' steps, but at the peaks only 100 to 210 MiB of the heap were live, beside 128 of keys. Four more things were mended:
+
+- The thread that warms the heap touched the gaps that the runtime had just returned, and the runtime did not count them. It now leaves a heap alone that is near its target.
+- A heap over its target got a quarter more for garbage. One of a few huge buffers is cheap to collect, and now gets 16 MiB.
+- A fetch of older history gave up its turn before it had written its record, so four were held at once.
+- A layered snapshot kept the layer's last block while it read the whole file.
+
+| The highest peak in MiB, over four to six restarts, on a busy machine | Each run |
+|---|--:|
+| Before | 496, 501, 528 |
+| The first change | 484 |
+| That and the last | 447 |
+| All four | 423, 459 |
+| All four, with 11 values in place of 8, so that some writes get `OOM` | 501 |
+
+Their tests are `TestAHeapNearItsTargetIsNotWarmed`, `TestAHeapOfHugeBuffersGetsLessRoomThanOneOfConnections` and `TestATurnThatIsKeptLastsThroughLaterSteps`.
+
+**What remains.** At `memory-limit` there is still no margin. Links, requests, the journal, snapshots and fills each bound their own copies of such a value, and nothing bounds the sum, which reached 15. `e2e/known/fills_of_huge_values_outgrow_a_small_node.py` is that last row, and may hold.
