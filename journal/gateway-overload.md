@@ -77,9 +77,45 @@ At four times the capacity, three commands are refused for each that is served, 
 
 Refusing then takes 10% of the profile, and reading 13%. Leaving the backlog in the sockets until the surge ends would serve more, but seconds late.
 
-**That did not carry over to the quiet machine,** where `benchmarks surge --cases singles` served 0.42, 0.60 and 0.48. The earlier build was not run there. Its load has four threads where the table's has one, so commands probably arrive in smaller pieces, and a single command costs its gateway 13 to 20 µs where the other machine takes 8. No profile was taken there. Longer turns in a crowd, and taking a waiting client's socket out of the poller, are the next things to try.
+**That did not carry over to the quiet machine,** where `benchmarks surge --cases singles` served 0.42, 0.60 and 0.48. The earlier build was not run there. Its load has four threads where the table's has one, so commands probably arrive in smaller pieces, and a single command costs its gateway 13 to 20 µs where the other machine takes 8.
 
 There, even 30% of the capacity for batches is more than a gateway serves one command at a time. So the load before and after that surge is an overload too, and in one run of three p99 never came back.
+
+### Where that time goes
+
+A profile with the kernel's symbols, on that machine, of a run that served 0.37 while its host was busy:
+
+| Work | Share of the gateway's core |
+|---|--:|
+| Reading sockets | 40%, of which 26 is the kernel's copying, one piece for each command |
+| Writing them | 13% |
+| Polling, mostly of sockets whose clients were waiting in line | 11% |
+| Parsing and answering the refused | 10% |
+| All else | 26% |
+
+These were then tried on four shared cores of a Xeon, with one node in memory. Capacity varied from 346,000 to 561,000 between runs, and the surge with it, so the table has thousands served a second.
+
+| Build | Served | By the profile |
+|---|---|---|
+| Before | 252, 277, 286, 302 | |
+| A socket leaves the poller after three events that nobody wanted | | Polling falls from 8.3% to 4.2%. |
+| And waiting refusals are counted instead of copied, and a timer does not make a waiting client read | 298, 326 | Refusing falls from 16% to 7%. Reading does not fall. |
+| And a client pays in its next place for what its last turn took beyond its claim (not kept) | 313, 317, 320, 331 | |
+| That with turns twice as long (not kept) | 281, 334 | p99 doubles, to 1.3 s. |
+
+So about a tenth more is served. **A wrong guess** was that clients which had just been drained passed for light, and took many tiny turns. Charging them, which is the fourth row, served no more by itself either. Another was that lone commands starve the line after a surge. Giving the line three times their weight made the backlog last longer, in two runs on crowded cores.
+
+**The limit.** A refused command must still be read. Copying and parsing all four capacities take a third of the EPYC's core, and the calls that carry them a fifth. That leaves under half for serving, which would have to cost half of what it does at capacity to reach 0.85. Only leaving input unread avoids that, and then the same work falls into the second that recovery is allowed. A gateway that must meet both targets for single commands needs a second core.
+
+## Holds on one tag
+
+A partition runs one script at a time. In a profile of its active's worker, with folders in memory, 59% was the script and its record and 7% the expiry of holds, all under the partition's lock. So any number of workers could gain 1.5 times at most, where the target needs 2.2. Running brief scripts under the lock lets workers take turns, but with four gateways they spend 13% of the node's time waiting for it, and gain nothing on a quiet machine.
+
+| Design | Result |
+|---|---|
+| Keep the tables of `KEYS` and `ARGV` between runs | `BenchmarkSeatHold` allocates 18 times instead of 22, and takes about 5% less, which is near its noise. |
+| A cheaper interpreter | Its own time is 3% of the worker's. No function has over 4%. Not built. |
+| Scripts of one tag side by side | Each hold raises the event's one token, so all of them conflict. Not built. |
 
 ## Checking it
 

@@ -35,6 +35,8 @@ The kernel then has 73% of the gateway's time, nearly half of it for clearing an
 
 On the quiet machine one gateway served 0.67 to 1.18 of Valkey's rate, and two 1.0 to 1.6. Valkey's own rate varied from 188,000 to 293,000. Why the second adds only a quarter to three quarters was not traced.
 
+**The limit.** A later run there served 144,000 through one gateway and 262,000 through two, with both cores 94% busy. Sending took 77% of a gateway's time, and its own copy 7%. Valkey pays the kernel for the same bytes, so a gateway with no code at all would gain 1.2, and `writev` 1.08 at most. `MSG_ZEROCOPY` still copies on loopback, and was not built.
+
 ## Checking it
 
 The simulator's gateways share from the first byte, and its clients repeat two reads with writes between. Two planted bugs show that the checker sees the dangers. Sharing a request that has left failed at seed 192, and passing the client's own write at seed 23.
