@@ -76,9 +76,14 @@ A second series, after those changes, met a host that kept the cores waiting for
 
 A third, at fa669c7f on quiet cores, gave 1.42, 1.44 and 1.42 at a kill, and 1.16, 1.03 and 1.05 at a freeze. The slowest request at a kill was a checkout, at 30 to 36 ms against 21 to 25 for the mix without them.
 
-**With no such transactions** the cost is not settled either. On a busy machine, the first version ran the on-sale at 0.93 to 0.97 of the commit before it, in four pairs. It looked at the loans at each save, in a cache line that was otherwise cold, which it no longer does.
-Later, against a build with its tests on the plain path compiled out, four pairs gave 1.00, 0.99, 0.83 and 0.65. The machine's load was not controlled, so that is no proof of 0.99.
+A fourth, at 226f1c32, had four rounds in each of three runs, whose cores waited for 0.7 to 2.8 s. The slowest request at a kill was 1.21, 1.21 and 1.34: 22 ms against 17 or 18. Both had fallen since the third, and no one change was isolated.
+Others' p99 was 1.31, 1.57 and 1.20: 6.8 to 8.6 ms against 5.2 to 6.2. So that target is missed, and nothing has been tried. The cause is not traced. One suspect is that a command which meets a lent key holds up its partition's queue.
 
-**The limit at a failure.** A write that meets a failover needs one sync after it, and a checkout three. At 2 ms each under load, that adds 4 ms to a kill's 20, so the ratio cannot be below about 1.2 while the client waits for the returns.
+**With no such transactions** the cost is too small for runs in turn to show. On a busy machine, the first version ran the on-sale at 0.93 to 0.97 of the commit before it, in four pairs. It looked at the loans at each save, in a cache line that was otherwise cold, which it no longer does.
+Later, against a build with its tests on the plain path compiled out, four pairs gave 1.00, 0.99, 0.83 and 0.65. The machine's load was not controlled, so that is no proof of 0.99.
+Now both builds run at once on the same cores, and operations are counted for each second of the nodes' and the gateway's processor time. Three runs of four pairs gave 1.00, 0.99 and 0.98.
+The twelve pairs have a mean of 0.998, with a standard error of 0.01. Whichever cluster started first was about 2.5% slower, so they take turns at that. No cost shows, but one of 2% is not ruled out.
+
+**The limit at a failure.** A write that meets a failover needs one sync after it, and a checkout three. At 2 ms each under load, that adds 4 ms to a kill's 20, so the ratio cannot be below about 1.2 while the client waits for the returns. The fourth series added 3.8, 3.9 and 5.6 ms. Each gain in failover raises the ratio.
 
 On four busy cores with one worker a node, a checkout on a hot event took 47 µs of its home's node and 19 of each other, against 14 and 4 for the script in one slot. The profile is flat: the script itself is a sixth of it.
