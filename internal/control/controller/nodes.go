@@ -11,10 +11,11 @@ import (
 )
 
 type nodeState struct {
-	report  *Report
-	boot    partmap.BootID
-	heardAt host.Instant
-	via     partmap.NodeID // the upstream that relayed the report, if one did
+	bootedAt host.Instant // when this controller found that it had restarted, or 0
+	report   *Report
+	boot     partmap.BootID
+	heardAt  host.Instant
+	via      partmap.NodeID // the upstream that relayed the report, if one did
 
 	pausedByThen time.Duration // the controller's total at heardAt
 
@@ -139,7 +140,7 @@ func (d *draft) judge(n partmap.Node) partmap.Node {
 		d.Log.Info("node is up", "peer", n.Name, "restarted", restarted)
 		if s.returnedAt = d.now; restarted {
 			s.returnedAt, s.keptOut, s.slow = 0, penalty{}, admin.KeepsUp
-			n.Slow = admin.KeepsUp
+			n.Slow, s.bootedAt = admin.KeepsUp, d.now
 		}
 		name := n.Name
 		n.Profile, n.Boot, n.Down, n.Away, n.Stopping = s.report.Profile, s.boot, false, false, false

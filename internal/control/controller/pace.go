@@ -1,6 +1,10 @@
 package controller
 
-import "example.com/baton/internal/cluster/partmap"
+import (
+	"time"
+
+	"example.com/baton/internal/cluster/partmap"
+)
 
 // A node sends and takes at most one in so many of the partitions at a time, for a move and for healing.
 const moveShare, healShare = 128, 16
@@ -9,6 +13,9 @@ const moveShare, healShare = 128, 16
 // controller's heartbeats queue behind the hundred copies that it sends.
 const waveFills = 512
 
+// loadTime is how long fills wait for a restarted node to load its files.
+const loadTime = 3 * time.Second
+
 // mayFill says whether a copy may start to be filled now, and if so counts it.
 //
 // A new plan may move most copies, and a node that comes back lacks all of its own. Starting them all would give most
@@ -16,6 +23,9 @@ const waveFills = 512
 // some at a time. They start in waves, since each command costs every voter a sync. A partition that has too few copies
 // to serve is filled without asking here.
 func (d *draft) mayFill(from, to partmap.NodeID, heals bool) bool {
+	if d.stillLoads(to) {
+		return false
+	}
 	if d.filling == nil {
 		if due := d.waveAt.Add(d.Timing.Wave); d.now < due {
 			d.again = min(d.again, due)
@@ -47,4 +57,11 @@ func (d *draft) mayFill(from, to partmap.NodeID, heals bool) bool {
 	d.filling[from]++
 	d.filling[to]++
 	return true
+}
+
+// stillLoads reports that a node has just restarted, and is busy reading its files. Every write would wait for it once it
+// was admitted, so it gets some time to finish first. After that its fills go on beside the load, which may take minutes.
+func (d *draft) stillLoads(id partmap.NodeID) bool {
+	s := d.state(id)
+	return s.report != nil && s.report.Loading && s.bootedAt != 0 && d.now.Sub(s.bootedAt) < loadTime
 }

@@ -178,3 +178,26 @@ func TestAWaveOfFillsIsBoundedInALargeCluster(t *testing.T) {
 		}
 	}
 }
+
+func TestFillsWaitForARestartedNodeToLoadButNotForLong(t *testing.T) {
+	for _, finishes := range []bool{true, false} {
+		b := newBench(4)
+		report := func(loading bool, after time.Duration) {
+			b.Report(partmap.Member{Node: 4, Boot: 2}, &Report{Profile: profileOf(4), Loading: loading}, b.now.Add(after))
+			b.step(after, 3)
+		}
+		for range 5 {
+			if report(true, loadTime/5); b.pendingOn(4) != 0 {
+				t.Fatalf("%d copies are filled during the load", b.pendingOn(4))
+			}
+		}
+		if finishes {
+			report(false, 0)
+		} else {
+			report(true, loadTime/5)
+		}
+		if b.pendingOn(4) != 64 {
+			t.Fatalf("%d copies are being filled; the load has ended: %v", b.pendingOn(4), finishes)
+		}
+	}
+}
