@@ -70,6 +70,7 @@ func (f *Intake) readClock(m *Message, now host.Instant) {
 		c.clock.heardMs, c.clock.heardAt = c.log.TimeMs, now
 	} else if f.reading == (Reading{}) && len(m.Body) == 16 && le.Uint64(m.Body) != 0 { // the answer to its first Position
 		f.reading = Reading{time.Duration(le.Uint64(m.Body))*time.Millisecond - time.Duration(now), now.Sub(f.began), now}
+		f.inlet.noteReading(f.reading)
 		c.present.set(Dated, int64(le.Uint64(m.Body[8:])), now)
 	}
 	if c.log.Branch.ID.Epoch() == f.epoch {

@@ -97,7 +97,7 @@ func DescribeAnswer(answer []byte) string {
 }
 
 func describeMessages(b []byte, cut func(*Message, []byte) ([]byte, error)) (words []string) {
-	names := [...]string{Open: "Open", Position: "Position", Start: "Start", Fill: "Fill", Refill: "Refill", Append: "Append", Saved: "Saved", History: "History", Leave: "Leave", Backlog: "Backlog"}
+	names := [...]string{Open: "Open", Position: "Position", Start: "Start", Fill: "Fill", Refill: "Refill", Append: "Append", Saved: "Saved", History: "History", Leave: "Leave", Backlog: "Backlog", Offer: "Offer", Accept: "Accept"}
 	for len(b) > 0 {
 		var m Message
 		b, _ = cut(&m, b)
@@ -117,3 +117,9 @@ func (c *Copy) SetLongBytes(n int) { c.env.LongBytes = n }
 
 // SetLargeBudget sets Env.LargeBudget.
 func (c *Copy) SetLargeBudget(n int64) { c.env.LargeBudget = n }
+
+// FirstMessageOnly cuts a packet of messages short.
+func FirstMessageOnly(packet []byte) []byte {
+	rest, _ := new(Message).Cut(packet[packetHeaderBytes:])
+	return packet[:len(packet)-len(rest)]
+}

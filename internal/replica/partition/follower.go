@@ -20,6 +20,8 @@ type followerState uint8
 const (
 	unopened followerState = iota // Open is still to be sent
 	asked                         // a Position is awaited
+	offering                      // an Offer is still to be sent, in place of Open
+	offered                       // it is being sent records, and an Accept or a Position is awaited
 	starting                      // start is still to be sent
 	filling                       // it is fetching by itself, and will send a Position
 	live                          // it is being sent records
@@ -50,6 +52,7 @@ type Follower struct {
 	hasBacklog  bool
 	inSet       bool
 	required    bool
+	accepted    bool // the offer
 
 	partmap.Member // a pending copy's boot is zero until it answers
 	copy           *Copy
@@ -90,10 +93,10 @@ func (f *Follower) pull(out []byte, now host.Instant) []byte {
 		return out
 	}
 	m := f.nextMessage(now)
-	goesOn := m.Kind == Start && !f.listed
+	goesOn, offers := m.Kind == Start && !f.listed || m.Kind == Offer, f.state == offered
 	c.unlock()
 	if m.Kind == Start || m.Kind == Append {
-		p := pull{follower: f, index: m.last}
+		p := pull{follower: f, index: m.last, offered: offers}
 		if catchesUp {
 			p.bytes = len(m.Body)
 		}
@@ -120,6 +123,8 @@ func (f *Follower) nextMessage(now host.Instant) (m Message) {
 	switch f.state {
 	case unopened:
 		m.Kind, m.Index, f.state = Open, record.Index(f.lead.entry.Index), asked
+	case offering:
+		f.makeOffer(&m, now)
 	case starting:
 		m.Kind, m.Index, f.state = f.start, f.next-1, filling
 		if c.formatLevel() >= format.Level4 {
@@ -130,7 +135,7 @@ func (f *Follower) nextMessage(now host.Instant) (m Message) {
 				f.list()
 			}
 		}
-	case live:
+	case live, offered:
 		if f.told < c.log.Saved {
 			m.Kind = Saved
 		}
@@ -142,7 +147,7 @@ func (f *Follower) nextMessage(now host.Instant) (m Message) {
 		}
 		if f.next <= c.log.Last.Index {
 			f.list()
-		} else if f.inSet && len(f.lead.route) < frame.MaxRoute {
+		} else if f.state == live && f.inSet && len(f.lead.route) < frame.MaxRoute {
 			f.queue = f.outlet.queue
 			c.reroute()
 		}
@@ -151,11 +156,11 @@ func (f *Follower) nextMessage(now host.Instant) (m Message) {
 }
 
 // synced says that the follower has synced records that were pulled for it.
-func (f *Follower) synced(index record.Index) {
+func (f *Follower) synced(index record.Index, offered bool) {
 	c := f.copy
 	c.lock()
 	defer c.unlock()
-	if c.lead != f.lead || f.silentSince != 0 {
+	if c.lead != f.lead || f.silentSince != 0 || offered && !f.accepted {
 		return
 	}
 	goal := max(f.level, f.lead.branch.Index)
@@ -193,8 +198,10 @@ func (c *Copy) fromFollower(from partmap.Member, m *Message, now host.Instant) {
 	f := c.followerAt(from.Node, m.Epoch)
 	switch {
 	case f == nil:
-	case m.Kind == Position && (f.state == asked || f.state == filling):
+	case m.Kind == Position && (f.state == asked || f.state == offered || f.state == filling):
 		c.negotiate(c.identify(f, from), m)
+	case m.Kind == Accept && f.state == offered && f.Member == from:
+		f.heardAccept(m.Index)
 	case m.Kind == History && f.Member == from:
 		if f.hasHistory = m.Index != 0; f.hasHistory {
 			c.askForTick()

@@ -22,6 +22,7 @@ type Inlet struct {
 	ready *Ready[*Intake] // have a message to send
 	// promise is when every lease that the link has granted will have run out.
 	promise atomic.Int64
+	reading atomic.Pointer[Reading] // the latest of the other node's clock, or nil
 
 	// The rest belongs to the link's thread.
 	received uint64

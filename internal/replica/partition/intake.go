@@ -35,6 +35,9 @@ type Intake struct {
 	toldHistory bool    // what its last History message said
 	toldBacklog backlog // and its last Backlog message
 	gaining
+
+	kept       record.Index // the end of its log when it accepted an offer, until it is sent a later record
+	owesAccept bool
 }
 
 // Copy returns the copy that follows.
@@ -55,30 +58,33 @@ func (c *Copy) fromActive(in *Inlet, m *Message, now host.Instant) *Intake {
 	}
 	c.lock()
 	defer c.unlock()
-	if m.Kind == Open {
-		c.startIntake(in, m.Epoch, now)
+	if m.opens() {
+		if f := c.startIntake(in, m.Epoch, now); f != nil && m.Kind == Offer {
+			f.considerOffer(m, now)
+		}
 		return nil
 	}
 	f := c.follow
 	if f == nil || f.inlet != in || f.epoch != m.Epoch {
 		return nil
 	}
+	if f.state != live && (m.Kind == Append || m.Kind == Saved) { // of an offer that it has not accepted
+		return nil
+	}
 	switch m.Kind {
 	case Start:
-		c.cut(m.Index)
-		f.state = live
-		f.tellHistory()
-		f.tellBacklog()
-		in.awaitFrame(c.log.LastFrame())
+		f.start(m.Index)
 	case Fill:
 		c.cut(m.Index)
 		fallthrough
 	case Refill:
-		f.state, f.told, f.toldHistory = filling, 0, false
+		f.state, f.told, f.toldHistory, f.kept = filling, 0, false, 0
 		f.readClock(m, now)
 		return f
 	case Append:
-		f.take(m.Index, m.Body, m.Saved)
+		if first, run := f.withoutKept(m.Index, m.Body); f.kept == 0 {
+			f.take(first, run, m.Saved)
+		}
 		in.awaitFrame(c.log.LastFrame())
 	case Saved:
 		f.told = max(f.told, m.Saved)
@@ -86,6 +92,15 @@ func (c *Copy) fromActive(in *Inlet, m *Message, now host.Instant) *Intake {
 	}
 	f.readClock(m, now)
 	return nil
+}
+
+// start cuts the log to the part that agrees with the active's, whose records the copy takes from now on.
+func (f *Intake) start(keep record.Index) {
+	f.copy.cut(keep)
+	f.state = live
+	f.tellHistory()
+	f.tellBacklog()
+	f.inlet.awaitFrame(f.copy.log.LastFrame())
 }
 
 // fromPeer is keepable for a run that came in a frame. A very long one has a buffer of its own, and needs no copy.
@@ -96,9 +111,9 @@ func fromPeer(run record.Run) record.Run {
 	return log.Keepable(run)
 }
 
-func (c *Copy) startIntake(in *Inlet, epoch record.Epoch, now host.Instant) {
+func (c *Copy) startIntake(in *Inlet, epoch record.Epoch, now host.Instant) *Intake {
 	if epoch < c.seal || epoch == c.seal && c.lead != nil {
-		return
+		return nil
 	}
 	if epoch > c.seal {
 		c.becomeInactive(pending, epoch, now)
@@ -111,6 +126,15 @@ func (c *Copy) startIntake(in *Inlet, epoch record.Epoch, now host.Instant) {
 	if c.entry.Epoch == epoch {
 		c.resettle()
 	}
+	return c.follow
+}
+
+// mayAnswer reports whether the copy may say yet where its log stands, which lets the active cut it.
+func (f *Intake) mayAnswer() bool { return f.copy.keysOwner != swap && f.copy.mayFollow(f.epoch) }
+
+// recentBranches leaves out those before the saved point. They could only lead to a refill, as finding none does.
+func (c *Copy) recentBranches() record.FailoverLog {
+	return c.log.Branches[max(0, c.log.Branches.Find(c.log.Saved)):]
 }
 
 // endIntake stops following, so that the link's acknowledgements and leases no longer count for this copy. It queues
@@ -158,16 +182,15 @@ func (f *Intake) pull(out []byte) []byte {
 	f.listed = false
 	m := Message{Partition: c.id, Epoch: f.epoch}
 	if c.follow == f {
-		out = f.pullBacklog(out)
+		out = f.pullBacklog(f.pullAccept(out))
 	}
 	switch l := &c.log; {
 	case c.follow != f:
 		m.Kind = Leave
-	case c.keysOwner == swap, f.state == unopened && !c.mayFollow(f.epoch):
+	case c.keysOwner == swap, f.state == unopened && !f.mayAnswer():
 		return out
 	case f.state == unopened:
-		// Branches before the saved point could only lead to a refill, as finding none does.
-		m.Kind, m.Index, m.Saved, m.Body = Position, l.Last.Index, l.Saved, encodeBranches(l.Branches[max(0, l.Branches.Find(l.Saved)):])
+		m.Kind, m.Index, m.Saved, m.Body = Position, l.Last.Index, l.Saved, appendBranches(nil, c.recentBranches())
 		f.state, c.toldPosition = asked, f.epoch
 	case f.hasHistory() != f.toldHistory:
 		if m.Kind, f.toldHistory = History, !f.toldHistory; f.toldHistory {

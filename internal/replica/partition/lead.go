@@ -155,12 +155,15 @@ func (c *Copy) appendBranch(t *Tick) {
 	}
 	c.becomeOpening(branch, max(c.timeMs(t.NowMs, t.Now), c.log.TimeMs+1)) // see logTime
 	c.holdForArchives(t)
+	if l.wasMember {
+		c.offerEpoch()
+	}
 	if c.opensSoon(t) && c.applyTail() {
 		c.becomeResuming()
 	}
 }
 
-// opensSoon reports that the epoch is likely to need just two round trips and a sync, and the end of a lease.
+// opensSoon reports that the epoch is likely to need just a round trip or two and a sync, and the end of a lease.
 func (c *Copy) opensSoon(t *Tick) bool {
 	l, down := c.lead, func(m partmap.Member) bool { return !t.Map.Live(m) }
 	return l.wasMember && len(l.entry.Set) >= c.env.minCopies() && !slices.ContainsFunc(l.entry.Set, down) && !c.opensLate(t)
@@ -179,7 +182,7 @@ func (c *Copy) write(r record.Record) {
 	c.append(record.Run(r), l.route, calm)
 	if l.told = c.log.Saved; carried < len(l.followers) {
 		for _, f := range l.followers {
-			if f.state == live && f.queue == nil {
+			if (f.state == live || f.state == offered) && f.queue == nil {
 				f.list()
 			}
 		}

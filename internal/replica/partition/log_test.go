@@ -99,7 +99,7 @@ func TestLogAgreesWithASlice(t *testing.T) {
 
 func FuzzMessage(f *testing.F) {
 	f.Add((&Message{Kind: Append, Partition: 3, Epoch: 2, Index: 7, Saved: 5, Body: record.Branch{ID: 1}.Record(9)}).Append(nil))
-	f.Add((&Message{Kind: Position, Body: encodeBranches(record.FailoverLog{{ID: 1, Index: 1}, {ID: 2, Index: 9}})}).Append(nil))
+	f.Add((&Message{Kind: Position, Body: appendBranches(nil, record.FailoverLog{{ID: 1, Index: 1}, {ID: 2, Index: 9}})}).Append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		var m Message
 		rest, err := m.Cut(b)
@@ -110,7 +110,7 @@ func FuzzMessage(f *testing.F) {
 			t.Errorf("%x came back as %x", b, again)
 		}
 		branches := decodeBranches(m.Body)
-		if again := decodeBranches(encodeBranches(branches)); !reflect.DeepEqual(again, branches) {
+		if again := decodeBranches(appendBranches(nil, branches)); !reflect.DeepEqual(again, branches) {
 			t.Errorf("the branches in %x do not survive", m.Body)
 		}
 	})

@@ -26,6 +26,8 @@ const (
 	History                  // Index is 1 if the copy has its older history, so that it can take over, and else 0
 	Leave                    // the copy has sealed: later answers on this link say nothing of it
 	Backlog                  // Index is 0 unless the copy is far behind in applying its log (backlog.go)
+	Offer                    // from level 4 on: Open, followed at once by the records after Saved (offer.go)
+	Accept                   // the copy takes them, and its log ends at Index
 )
 
 // Message is one step of that conversation. Numbers are little-endian:
@@ -40,6 +42,8 @@ type Message struct {
 	Body      []byte
 	last      record.Index // that the copy holds once it has synced a Start or Append; not sent
 }
+
+func (m *Message) opens() bool { return m.Kind == Open || m.Kind == Offer }
 
 // MessageHeaderBytes is the size of a message with no body.
 const MessageHeaderBytes = 27
@@ -78,7 +82,7 @@ func (m *Message) cutEntry(b []byte) (rest []byte, err error) {
 }
 
 // A Position's body is | branch id: 8 | index: 8 |, repeated.
-func encodeBranches(branches record.FailoverLog) (b []byte) {
+func appendBranches(b []byte, branches record.FailoverLog) []byte {
 	for _, branch := range branches {
 		b = le.AppendUint64(le.AppendUint64(b, uint64(branch.ID)), uint64(branch.Index))
 	}

@@ -69,7 +69,8 @@ type flight struct {
 type pull struct {
 	follower *Follower
 	index    record.Index
-	bytes    int // that count as catching up
+	bytes    int  // that count as catching up
+	offered  bool // it holds only if the follower accepts the offer
 }
 
 // NewOutlet returns an outlet that posts w when it has something to send.
@@ -234,7 +235,7 @@ func (o *Outlet) countSyncs(packets int) {
 		frames, pulls = frames+f.frames, pulls+f.pulls
 	}
 	for _, p := range o.pulls[:pulls] {
-		p.follower.synced(p.index)
+		p.follower.synced(p.index, p.offered)
 		o.catchingUp -= p.bytes
 	}
 	if pulls > 0 {

@@ -54,7 +54,7 @@ func (m *Message) checkKnown() error {
 	switch {
 	case m.Kind == Append:
 		return record.Run(m.Body).CheckChanges()
-	case m.Kind < Open || m.Kind > Backlog:
+	case m.Kind < Open || m.Kind > Accept:
 		return fmt.Errorf("there is no message of kind %d", uint8(m.Kind))
 	}
 	return nil

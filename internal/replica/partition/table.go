@@ -121,7 +121,7 @@ func (t *Table) SealedPast(m *partmap.Map) (highest record.Epoch) {
 
 // opensEarlierLine reports that a message opens an epoch from before the map's line, which may be a higher one.
 func (t *Table) opensEarlierLine(m *Message) bool {
-	if m.Kind != Open {
+	if !m.opens() {
 		return false
 	}
 	view := t.view.Load()

@@ -219,6 +219,7 @@ func (c *Copy) tickFollower(t *Tick) {
 	}
 	if f != nil {
 		f.tellHistory()
+		f.inlet.noteHeartbeats(t)
 	}
 	c.noteLeftExpiries(t)
 }
