@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/baton/internal/cluster/partmap"
@@ -10,23 +11,44 @@ import (
 
 // A failure ends the streams of every epoch that it changes. Hundreds would reopen just as the requests that it held up
 // come back, on the same workers, and each open leads to more work than a command. Clients wait for those requests, and
-// consumers lose nothing by coming later, so the requests go first. See journal/halving-the-wait.md.
+// consumers lose nothing by coming later, so the requests go first. They need the time that the epochs take to open, and
+// more the longer their backlog has grown. See journal/halving-the-wait.md.
 const (
-	reopenDelay = 35 * time.Millisecond
+	leastReopenDelay, mostReopenDelay = 10 * time.Millisecond, 35 * time.Millisecond
 	// manyEpochs is how many a node must open at once for their streams to be in the way.
 	manyEpochs = 32
 )
 
-func (e *Env) putOffStreams(m *partmap.Map, changed []record.PartitionID, now host.Instant) {
-	led := 0
+// putOffStreams comes before the copies are told the map.
+func (t *Table) putOffStreams(m *partmap.Map, changed []record.PartitionID, now host.Instant) {
+	led, heldSince := 0, now
 	for _, p := range changed {
-		if next := m.Entries[p]; next.Active == e.Self && (next.Cause == partmap.Failover || next.Cause == partmap.Shrink) {
-			led++
+		next := m.Entries[p]
+		if next.Active != t.env.Self || next.Cause != partmap.Failover && next.Cause != partmap.Shrink {
+			continue
+		}
+		led++
+		if c := t.slots[p].Load(); c != nil && next.Cause == partmap.Shrink {
+			heldSince = min(heldSince, c.heldSince())
 		}
 	}
 	if led >= manyEpochs {
-		e.reopenAt.Store(int64(now.Add(reopenDelay)))
+		t.env.reopenAt.Store(int64(now.Add(min(leastReopenDelay+now.Sub(heldSince)/2, mostReopenDelay))))
 	}
+}
+
+// heldSince is when an active began to wait in vain for a member, or Never.
+func (c *Copy) heldSince() host.Instant {
+	c.lock()
+	defer c.unlock()
+	if c.lead == nil {
+		return host.Never
+	}
+	since := c.lead.unansweredSince()
+	for _, f := range c.lead.required {
+		since = min(since, cmp.Or(f.outlet.WaitingSince(), host.Never))
+	}
+	return since
 }
 
 // awaitReopening is the verdict on a consumer's request to an active that serves.

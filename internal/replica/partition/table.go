@@ -131,7 +131,7 @@ func (t *Table) opensEarlierLine(m *Message) bool {
 // SetMap tells the copies a newer map, in which no entry differs from the last but the changed ones.
 func (t *Table) SetMap(m *partmap.Map, changed []record.PartitionID, outlets Outlets, now host.Instant) {
 	t.env.learn(m)
-	t.env.putOffStreams(m, changed, now)
+	t.putOffStreams(m, changed, now)
 	for _, p := range changed {
 		if m.Entries[p].Holds(t.env.Self.Node) {
 			t.Get(p)
