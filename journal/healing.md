@@ -43,6 +43,27 @@ We tried pacing the bytes and pacing the epochs. These are three or four freezes
 Waves cost 0.8 s more on two copies. Smaller ones only cost more time, since the handovers that follow are then what clients feel. Large copies lose nothing, as a node fills at most eight at once anyway.
 A partition that has too few copies to serve still does not wait.
 
+## A restarted node loads first
+
+Once a node could report while it loaded, healing after a kill got worse than at 1b2439f8. We suspected the control loops, since a profile gave them 470 ms more for each healing, and the load only 300. That profile was of a light load, with little history to replay.
+So we changed one thing at a time at 99d74e93, for five kills each, with four nodes on six cores at 150,000 operations a second through a gateway. Times are medians, in ms.
+
+| Change | Slowest request while healing | Write p99 before, and in the worst second | Seconds until every copy is back |
+|---|--:|--:|--:|
+| None | 55 | 11, 39 | 2.8 |
+| No consumers | 39 | 10, 28 | 3.0 |
+| Ten times the garbage allowed | 37 | 7, 21 | 2.2 |
+| Folders in memory | 27 | 5, 15 | 1.8 |
+| 100,000 operations a second | 40 | 8, 19 | 2.1 |
+| Twelve cores, with the same four workers | 21 | 10, 13 | 2.3 |
+| A freeze, which loads nothing | 26 | 9, 14 | 1.8 |
+| **No fills until the node has loaded** | **31** | 8, 21 | 3.4 |
+
+So it is mostly waiting for a core. The load alone does little harm, since no write needs that node yet. Once its first copy is admitted, every connection of a gateway does.
+Fills now wait for the load, which cost 0.6 s more on two copies. They wait for 3 s at most, so that a large node's first copies do not wait for its last, and not at all for a partition that has too few copies to serve.
+
+With cores to spare, p99 rises 1.3 times, which meets the target of 1.5. On six it does not. What is left there is the control loops, of which ticks took 190 ms and the controller's decisions 130, the collector, and the Raft file's syncs. We did not shorten those.
+
 ## Where a pause goes
 
 Joining the nodes' logs splits each pause in three. In a run with a p50 of 21 ms and a p99 of 82, the medians were 10 ms from parking until the controller's

@@ -14,4 +14,12 @@
 In the race, whose nodes run under the race detector, all slowed together: the median handover took 0.6 to 1 s, against 0.15 s. One node was silent for 3 s.
 What that node was waiting for was not captured. No cause other than starvation was found.
 
-**Fix.** None, and no limit was changed.
+**Since then** the timeout and the trial have [a ceiling that pauses cannot stretch](starved-nodes-stretched-the-timeout.md). No limit was changed. At 99d74e93 neither drill failed on four cores, though we did not show which change did that:
+
+| Beside them | Flapping | Race: the longest wait | Its longest handover |
+|---|---|---|---|
+| 16 busy loops | Not run | 1.1 s | 0.7 s |
+| Each other, and 14 busy loops | Passed 8 of 8 | 3.7 and 2.4 s | 1.6 and 1.3 s |
+| 44 busy loops | Not run | 2.1 s | 1.2 s |
+
+A machine that is slower still can pass any bound.

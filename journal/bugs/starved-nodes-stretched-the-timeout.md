@@ -19,7 +19,7 @@ With a trial for the old controller, 7 of 100 gave errors. Without one none does
 
 About fifteen steps follow an accusation, so no constant bounds a failover on machines that are slower still.
 
-**Test.** `TestAGatewayHidesAFreezeAmongStarvedNodes`.
+**Test.** `TestAGatewayHidesAFreezeAmongStarvedNodes`, and `TestStarvedNodesServeWritesAndStreamsInTimeAfterAFailure` for a kill, a power cut and a cut. In 360 runs of those three, the slowest write took 1.7 s.
 
 **Two tests that failed for other reasons.**
 
