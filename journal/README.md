@@ -86,6 +86,7 @@ An entry tells of the code as it was then, so some name packages that have since
 
 - [history-layout](history-layout.md): Why history is one segment file for each checkpoint
 - [layered-snapshots](layered-snapshots.md): Why a snapshot writes only the keys that have changed
+- [bytes-to-disk](bytes-to-disk.md): What a written byte costs the disks, and why batches keep their padding
 - [trimming](trimming.md): Why each copy trims its own history
 - [claims-on-history](claims-on-history.md): The order among budgets, named consumers, fills and a full disk
 - [history-age](history-age.md): Getting a deleted value off every disk in a set time

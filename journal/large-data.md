@@ -31,14 +31,20 @@ A store allows one snapshot at a time, and keeps old values for it. So the keepe
 
 The first version fell back on the file just when it mattered most. An active that has lost both replicas has applied writes that it cannot save, and a snapshot may hold none. It now undoes them first, as a promoted replica has never applied them.
 
+To see what it gains by itself, one commit ran in turn with and without it: `--gb 0.7 --keys 100000 --partitions 16 --rate 5000 --events add,two`, on four cores of a busy machine.
+
+| Three runs | From the file | From memory |
+|---|--:|--:|
+| Outage when two are lost, s | 0.9, 1.0, 0.8 | 0.7, 0.8, 0.5 |
+| Adding a node, s | 2.3, 2.7, 2.2 | 2.5, 3.0, 3.8 |
+| GB through the journals meanwhile | 0.22 | 0.02 to 0.03 |
+
+So it shortens the wait for a copy that counts, and keeps the fill out of the journal. A whole move is slower, since it waits for the history too, and the keys in that are sent twice.
+
 ## A consumer's snapshot
 
 It did not scale with processes because the nodes held it at a backfill's floor, where writes may be only 15% slower. It now has a fill's tolerance until it has caught up.
 On four busy cores, 1.3 GB took one consumer 4.1 s and four 3.9 s before, and 2.9 and 2.7 s after, in one run each. So it is quicker, but scaling is still not shown: those cores were the limit.
-
-## Padding
-
-A journal batch is padded to 4 KiB. Padding to 512 bytes was not built: most SSDs map 4 KiB, so they would write as much, and a torn write could reach the batch before, which was acknowledged.
 
 ## Refills through epochs
 
@@ -82,6 +88,6 @@ We could not tell whether the requests of 6 s came from the host or from the fre
 
 On four busy cores with 1 GB a node, 830,000 keys with one deadline were gone in 2.1 to 3.2 s, and no request failed. The slowest took 61, 152 and 1,078 ms, the last while all four nodes' files were slow together.
 
-While copies of 400 MB were dropped, the slowest write took 14 ms in each of two runs with the folders in memory, and 517 ms in one on a disk that other work shared. We do not know how much of that is the removal of their files.
+While copies of 400 MB were dropped, the slowest write took 14 ms in each of two runs with the folders in memory, and 517 ms in one on a disk that other work shared. A later run on that disk gave 20 ms.
 
 Not measured: bytes to disk for each byte written, write p99 during a snapshot, and anything above 5 GB a node.
