@@ -2,12 +2,10 @@
 package archive
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"time"
@@ -24,7 +22,7 @@ import (
 
 var (
 	flags        = pflag.NewFlagSet("archive", pflag.ContinueOnError)
-	rate         = flags.Float64("rate", 0, "operations a second (default: 70% of the peak)")
+	rate         = flags.Float64("rate", 0, "operations a second (default: 70% of the rate flat out)")
 	rounds       = flags.Int("rounds", 3, "how often to measure without and with an archive, in turn")
 	gatewayCPU   = flags.Int("gateway-cpu", 20, "the first of the gateway's cores")
 	gatewayCores = flags.Int("gateway-cores", 2, "how many it has")
@@ -45,7 +43,8 @@ func run(ctx context.Context, r *rig.Rig) error {
 	cfg := bench.Defaults()
 	cfg.Workload, cfg.Keys, cfg.Timeout = bench.Onsale{Mix: "full"}, r.Keys, 30*time.Second
 	fmt.Println(r)
-	rig.Header("System", "Archive", "Write p99, ms", "Nodes' cores", "Age of the newest mark at p99, s", "Operations a second, flat out", "Slowest write at a kill, ms", "Backup", "Restore")
+	rig.Header("System", "Archive", "Offered a second", "Write p99, ms", "Nodes' cores", "Age of the newest mark at p99, s", "Operations a second, flat out",
+		"Backup", "Slowest write at a kill, ms", "Restore")
 	for range *rounds {
 		for _, s := range r.Batons() {
 			for _, archived := range []bool{false, true} {
@@ -79,16 +78,14 @@ func (t *trial) note(format string, args ...any) {
 
 func (t *trial) run(ctx context.Context) error {
 	if *rate == 0 {
-		peak, err := rig.Peak(ctx, "Baton", t.bench, shape)
+		peak, err := t.load(ctx, 0, *duration/2) // rig.Peak is far lower after one slow sync
 		if err != nil {
 			return err
 		}
-		*rate = 0.7 * peak
+		*rate = 0.7 * peak.OpsPerSecond
 	}
+	t.note("%.0f", *rate)
 	if err := t.underLoad(ctx); err != nil {
-		return err
-	}
-	if err := t.backUp(ctx); err != nil {
 		return err
 	}
 	if err := t.restore(ctx); err != nil {
@@ -137,6 +134,9 @@ func (t *trial) underLoad(ctx context.Context) error {
 		return err
 	}
 	t.note("%.0f", flatOut.OpsPerSecond)
+	if err := t.backUp(ctx); err != nil { // before the kill, since healing would share the disk
+		return err
+	}
 	time.AfterFunc(2*time.Second, t.Node(1).Kill)
 	failing, err := t.load(ctx, *rate, 4*time.Second)
 	if err != nil {
@@ -167,36 +167,4 @@ func (t *trial) sampleAges(ctx context.Context) (ages []float64, _ error) {
 	}
 	slices.Sort(ages)
 	return ages, nil
-}
-
-// backUp takes as the disk's limit the time that it takes to copy the finished backup, and sync that.
-func (t *trial) backUp(ctx context.Context) error {
-	began := time.Now()
-	if _, err := t.RunCLI(ctx, "backup", t.dir+"/backup"); err != nil {
-		return err
-	}
-	took, copying := time.Since(began), exec.CommandContext(ctx, "sh", "-c", "cp -r backup copy && sync copy/* && du -sh copy | cut -f1")
-	copying.Dir, began = t.dir, time.Now()
-	size, err := copying.Output()
-	t.note("%s in %.1f s; a copy takes %.1f", bytes.TrimSpace(size), took.Seconds(), time.Since(began).Seconds())
-	return err
-}
-
-func (t *trial) restore(ctx context.Context) (err error) {
-	for _, n := range t.Nodes() {
-		err = cmp.Or(err, n.Wipe())
-	}
-	for _, n := range t.Nodes() {
-		err = cmp.Or(err, n.Restart(ctx))
-	}
-	if err != nil {
-		return err
-	}
-	source, began := t.dir+"/backup", time.Now()
-	if t.archived {
-		source = t.archive
-	}
-	_, err = t.RunCLI(ctx, "restore", source)
-	t.note("%.1f s", time.Since(began).Seconds())
-	return err
 }
