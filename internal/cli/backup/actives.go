@@ -101,6 +101,7 @@ func (a *actives) each(ctx context.Context, status *admin.Status, partitions []i
 	var watching sync.WaitGroup
 	defer watching.Wait() // or it could store an old status during the next call
 	watching.Go(func() { giveUp(a.watch(ctx, status)) })
+	partitions = takingTurns(status, partitions)
 	var next atomic.Int64
 	for range min(a.parallel, len(partitions)) {
 		group.Go(func() error {
@@ -113,6 +114,18 @@ func (a *actives) each(ctx context.Context, status *admin.Status, partitions []i
 		})
 	}
 	return group.Wait()
+}
+
+// takingTurns orders partitions so that their actives alternate. An active's are numbered side by side, so in that
+// order one node would do all the work at a time.
+func takingTurns(status *admin.Status, partitions []int) []int {
+	turn, counts := map[int]int{}, map[string]int{}
+	for _, p := range partitions {
+		active := status.Partition(p).Active
+		turn[p] = counts[active]
+		counts[active]++
+	}
+	return slices.SortedStableFunc(slices.Values(partitions), func(p, q int) int { return turn[p] - turn[q] })
 }
 
 func partitionsOf(status *admin.Status) (all []int) {
