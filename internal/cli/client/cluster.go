@@ -137,11 +137,12 @@ func (c *Client) Watch(ctx context.Context, done func(*admin.Status, error) bool
 	for {
 		began := time.Now()
 		status, err := c.Status(ctx)
+		took := time.Since(began)
 		if ctx.Err() == nil && done(status, err) {
 			return nil
 		}
 		// A large cluster's status is costly, so leave the node idle for as long as it worked.
-		if err := Pause(ctx, min(time.Second, max(pollEvery, time.Since(began)))); err != nil {
+		if err := Pause(ctx, min(time.Second, max(pollEvery, took))); err != nil {
 			return err
 		}
 	}
