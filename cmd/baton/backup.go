@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -18,6 +19,10 @@ import (
 
 const defaultParallel, maxParallel = 8, 256
 
+// ballastBytes are held and never touched, so that as much more garbage may gather. A transfer keeps little, and
+// would otherwise be collected after every few partitions.
+const ballastBytes = 32 << 20
+
 // transferCommand completes a command whose argument is a folder or a bucket.
 func transferCommand(cmd *cobra.Command, run func(ctx context.Context, o *operator.Operator, dir string, parallel int) error) *cobra.Command {
 	parallel := cmd.Flags().Int("parallel", defaultParallel, "partitions to work on at once")
@@ -26,6 +31,7 @@ func transferCommand(cmd *cobra.Command, run func(ctx context.Context, o *operat
 		if *parallel < 1 || *parallel > maxParallel {
 			return fmt.Errorf("--parallel must be from 1 to %d, not %d", maxParallel, *parallel)
 		}
+		defer runtime.KeepAlive(make([]byte, ballastBytes))
 		return run(cmd.Context(), o, args[0], *parallel)
 	})
 	cmd.ValidArgsFunction = cobra.FixedCompletions(nil, cobra.ShellCompDirectiveFilterDirs)
