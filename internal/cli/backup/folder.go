@@ -205,7 +205,7 @@ func (m *Manifest) read(ctx context.Context, p int, visit func([]byte) error) er
 	}
 	defer file.Close()
 	path, digest := m.store.Path(m.fileName(p)), sha256.New()
-	r := bufio.NewReaderSize(io.TeeReader(file, digest), bufferBytes)
+	r := bufio.NewReader(io.TeeReader(file, digest)) // small, so that blocks bypass it and a base is read alone
 	blocks, err := blockfile.NewReader(r, history.SnapshotFormat)
 	if err == nil && blocks.Labelled {
 		err = blocks.Expect(m.fileLabel(p))
