@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -57,5 +58,23 @@ func TestEachOutageOfALongJobHasItsOwnPatience(t *testing.T) {
 		if (err == nil) != c.ends {
 			t.Errorf("%+v: it ended with %v after %d tries", c, err, tries)
 		}
+	}
+}
+
+func TestJobsGoToEachNodeInTurn(t *testing.T) {
+	addr := clienttest.Listen(t, "", func(admin.Request) (any, error) { return admin.Node{Cluster: "c"}, nil })
+	status := &admin.Status{
+		Cluster: "c", Nodes: []admin.Node{{Name: "a", Addr: addr, Up: true}, {Name: "b", Addr: addr, Up: true}},
+		Partitions: []admin.Partition{{Active: "a"}, {Active: "a"}, {Active: "a"}, {Active: "b"}, {Active: "b"}},
+	}
+	a := newActives(client.New(client.Options{Addrs: []string{addr}}), 1, new(Progress))
+	defer a.close()
+	var order []int
+	err := a.each(t.Context(), status, []int{0, 1, 2, 3, 4}, func(_ context.Context, _ *client.Conn, p int) error {
+		order = append(order, p)
+		return nil
+	})
+	if want := []int{0, 3, 1, 4, 2}; err != nil || !slices.Equal(order, want) {
+		t.Errorf("the order was %v, not %v: %v", order, want, err)
 	}
 }
