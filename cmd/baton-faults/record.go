@@ -35,6 +35,7 @@ func (l *load) declare(flags *pflag.FlagSet) {
 	flags.IntVar(&l.Groups, "groups", l.Groups, "hash tags in use at once, each in its own partition while those last")
 	flags.IntVar(&l.Databases, "databases", 2, "databases above 0 to use too, with transactions and scripts across slots")
 	flags.DurationVar(&l.GroupLife, "group-life", l.GroupLife, "how soon fresh keys replace a group's; shorten it as the load grows")
+	flags.DurationVar(&l.Drain, "drain", l.Drain, "how long the streams may take to catch up at the end; raise it beside a heavy load")
 	flags.StringSliceVar(&l.families, "commands", convert[string](l.Families), "families of commands to send")
 }
 
@@ -92,6 +93,7 @@ state how far their clocks may be from true time, and check the files together.`
 				return err
 			}
 			record := faults.NewRecorder(source, uncertainty)
+			finishRecord := record.Divert(file)
 			stopPolling, err := faults.PollTrims(cmd.Context(), record, client.New(client.Options{Addrs: config.Addrs, Password: config.Password}))
 			if err != nil {
 				return err
@@ -103,7 +105,7 @@ state how far their clocks may be from true time, and check the files together.`
 			fmt.Fprintln(cmd.ErrOrStderr(), "reading back and draining")
 			err = running.Finish()
 			stopPolling()
-			return errors.Join(err, writeRecord(file, record.Events()))
+			return errors.Join(err, finishRecord(), file.Close())
 		},
 	}
 	flags := cmd.Flags()

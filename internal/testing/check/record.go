@@ -2,6 +2,7 @@ package check
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,7 +18,7 @@ type Kind string
 
 // The kinds.
 const (
-	// KindClock opens each source's events, and states its Uncertainty.
+	// KindClock states a source's Uncertainty. Each has one.
 	KindClock Kind = "clock"
 	// KindCall is one command, or one MULTI…EXEC, and what came back.
 	KindCall Kind = "call"
@@ -101,6 +102,7 @@ type Recorder struct {
 
 	mu     sync.Mutex
 	events []Event
+	out    *eventWriter // or nil
 	conns  int
 }
 
@@ -125,13 +127,29 @@ func (r *Recorder) NewConn() int {
 	return r.conns
 }
 
-// Add appends an event and returns its index.
-func (r *Recorder) Add(e Event) int {
+// Add appends an event.
+func (r *Recorder) Add(e Event) {
 	e.Source = r.source
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.events = append(r.events, e)
-	return len(r.events) - 1
+	if r.out != nil {
+		r.out.write(e)
+	} else {
+		r.events = append(r.events, e)
+	}
+}
+
+// Divert sends later events to w, so that a long record takes no memory. Finish adds the earlier
+// ones, and the spans, whose ends were not known when they began.
+func (r *Recorder) Divert(w io.Writer) (finish func() error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.out = newEventWriter(w)
+	return func() error {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return r.out.finish(r.events)
+	}
 }
 
 // Watch promises that every later fault of these nodes will be recorded.
@@ -157,7 +175,11 @@ func (r *Recorder) Drain(what, gateway string) (end func()) {
 func (r *Recorder) Calm() (end func()) { return r.begin(Event{Kind: KindCalm, Sent: r.now()}) }
 
 func (r *Recorder) begin(e Event) (end func()) {
-	i := r.Add(e)
+	e.Source = r.source
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	i := len(r.events)
+	r.events = append(r.events, e)
 	return func() {
 		now := r.now()
 		r.mu.Lock()
@@ -177,7 +199,7 @@ func (r *Recorder) Stuck(what string) {
 	r.Add(Event{Kind: KindStuck, Sent: r.now(), Note: what})
 }
 
-// Events returns the record so far.
+// Events returns the record so far, but for what was diverted.
 func (r *Recorder) Events() []Event {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -185,16 +207,32 @@ func (r *Recorder) Events() []Event {
 }
 
 // Write writes events as JSON lines.
-func Write(w io.Writer, events []Event) error {
+func Write(w io.Writer, events []Event) error { return newEventWriter(w).finish(events) }
+
+type eventWriter struct {
+	buffer  *bufio.Writer
+	encoder *json.Encoder
+	err     error // the first
+}
+
+func newEventWriter(w io.Writer) *eventWriter {
 	buffer := bufio.NewWriter(w)
 	encoder := json.NewEncoder(buffer)
 	encoder.SetEscapeHTML(false)
-	for i := range events {
-		if err := encoder.Encode(&events[i]); err != nil {
-			return err
-		}
+	return &eventWriter{buffer: buffer, encoder: encoder}
+}
+
+func (w *eventWriter) write(e Event) {
+	if w.err == nil {
+		w.err = w.encoder.Encode(e)
 	}
-	return buffer.Flush()
+}
+
+func (w *eventWriter) finish(last []Event) error {
+	for _, e := range last {
+		w.write(e)
+	}
+	return cmp.Or(w.err, w.buffer.Flush())
 }
 
 // Read undoes Write. It ends after the first error.
