@@ -11,7 +11,7 @@ import (
 // Kind says what a Message means.
 type Kind uint8
 
-// An epoch's conversation between its active and one other copy is Open, Position, then Start.
+// An epoch's conversation between its active and one other copy is Open, Position, then Start, or else Offer and Accept.
 // After a plain Start come records: in Append messages until the copy is level, and then in frames.
 // They are acknowledged by the packet. After Fill or Refill the copy fetches what it lacks on a
 // connection of its own, and sends Position again.

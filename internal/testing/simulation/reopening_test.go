@@ -10,10 +10,10 @@ import (
 	"example.com/baton/internal/cluster/partmap"
 )
 
-// delaysAfter is how long a node takes to answer a read of k and to open a stream, from when it learns of a failure.
-func (c *cluster) delaysAfter(survivor, victim *server) (read, stream time.Duration) {
+// delaysAfter is how long a node takes to learn of a failure, and from then to answer a read of k and to open a stream.
+func (c *cluster) delaysAfter(survivor, victim *server) (outage, read, stream time.Duration) {
 	p := slices.IndexFunc(c.latest.Entries, func(e *partmap.Entry) bool { return c.serverOf(e.Active.Node) == survivor })
-	client, consumer := c.call(survivor), c.call(survivor)
+	client, consumer, struck := c.call(survivor), c.call(survivor), c.world.Now()
 	c.expect(c.world.RunUntil(func() bool { return survivor.view().NodeNamed(victim.Name()).Down }, settleTime))
 	learned := c.world.Now()
 	consumer.send(fmt.Sprintf("CHANGES.OPEN %d NOW", p))
@@ -24,7 +24,7 @@ func (c *cluster) delaysAfter(survivor, victim *server) (read, stream time.Durat
 	read, stream = answered(client.send("EXISTS k")), answered(consumer)
 	client.expect(":0")
 	consumer.expect("*")
-	return read, stream
+	return learned - struck, read, stream
 }
 
 func TestStreamsLetTheRequestsOfALargeFailoverGoFirst(t *testing.T) {
@@ -35,20 +35,22 @@ func TestStreamsLetTheRequestsOfALargeFailoverGoFirst(t *testing.T) {
 		victim.Process().Pause()
 		defer victim.Process().Resume()
 		c.call(survivor).send("GET k")
-		if _, delay := c.delaysAfter(survivor, victim); delay < 30*ms {
+		if _, _, delay := c.delaysAfter(survivor, victim); delay < 30*ms {
 			c.violate("the stream opened after %v", delay)
 		}
 	})
 }
 
-func TestStreamsWaitLessWhenAKillLeavesNoBacklog(t *testing.T) {
+func TestStreamsWaitLessAfterAShortOutage(t *testing.T) {
 	play(t, admin.Init{Nodes: 3, Partitions: 128, Copies: 3, MinCopies: 2}, func(c *cluster) {
 		survivor := c.activeFor("k")
-		victim := c.others(survivor)[0]
+		victim := c.others(survivor)[1] // not the first controller, whose replacement takes time
 		defer victim.start()
 		defer restartedLater(victim)()
-		if read, stream := c.delaysAfter(survivor, victim); stream < 10*ms || stream > read+20*ms {
-			c.violate("a read was answered after %v, and the stream opened after %v", read, stream)
+		outage, read, stream := c.delaysAfter(survivor, victim)
+		t.Logf("after an outage of %v, a read took %v", outage, read)
+		if stream < 10*ms || stream > max(read, 10*ms+outage/2)+read/2+6*ms { // the open has a roll call of its own
+			c.violate("the stream opened after %v", stream)
 		}
 	})
 }
