@@ -25,6 +25,7 @@ An entry tells of the code as it was then, so some name packages that have since
 ## Failures and the control plane
 
 - [halving-the-wait](halving-the-wait.md): A lower timeout, shorter trials, and the backlog behind a gateway
+- [offers](offers.md): Opening an epoch in one round trip
 - [after-the-map](after-the-map.md): What a failover costs after the new map, and running commands before an epoch is open
 - [failure-detection](failure-detection.md): Telling a failed node from a slow or half-connected one, in 50 ms
 - [overload](overload.md): Keeping an overloaded cluster from failing over live nodes
