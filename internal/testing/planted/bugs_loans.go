@@ -56,7 +56,7 @@ var _ = area([]bug{
 	},
 	// A loan is reported, and a debt repaid, only once its record is saved.
 	{
-		name: "loan-told-before-it-is-saved", test: "front/gateway.TestATransactionIsWholeWheneverANodeFails",
+		name: "loan-told-before-it-is-saved", test: "front/gateway.TestAHomeCommitsOnlyOnceItsLoanIsSaved",
 		family: "transactions", symptom: "P10|P6|P1 streamed",
 		edits: []edit{{"front/across/lender.go", "if !s.awaitGate() {", "if false {"}},
 	},
