@@ -90,4 +90,24 @@ On four busy cores with 1 GB a node, 830,000 keys with one deadline were gone in
 
 While copies of 400 MB were dropped, the slowest write took 14 ms in each of two runs with the folders in memory, and 517 ms in one on a disk that other work shared. A later run on that disk gave 20 ms.
 
-Not measured: bytes to disk for each byte written, write p99 during a snapshot, and anything above 5 GB a node.
+### Beside 1b2439f8
+
+`--gb 1 --keys 100000 --rate 10000`, with all nodes and the load on four cores of a busy machine. Those cores are the limit there, and not the disk, so this shows only the direction. A cell has each run's seconds, and in brackets those over the limit.
+
+| | 1b2439f8 | Now | Target |
+|---|--:|--:|--:|
+| Add a node | 22.3 (22) | 6.5 (6.5), 8.8 (6.8) | (2) |
+| Drain | 39.2 (56) | 14.8 (21), 12.2 (14) | (2) |
+| Rebuild | 17.4 (22) | 9.3 (8.5) | (2) |
+| Outage when two are lost | 1.6 (4) | 1.2 (2.4), 1.1 (1.8) | (1.2) |
+| After a kill of all, the first serves | 3.5, 4.7 | 1.4, 1.3, 1.2 | 2 |
+| The last | 3.9 (1.2), 4.7 (1.9) | 5.9 (2.5), 6.3 (1.6), 4.2 (1.4) | (1.1) |
+| A snapshot by one consumer; by four | 4.6; 5.7 | 4.1; 2.8, and 3.8; 3.9 | |
+| 810,000 keys expire at once | 4.2 | 2.9, 3.5 | |
+
+No request failed, and no live node was failed over. The slowest request of a move took 77 to 552 ms, and 142 to 183 when calm. A time limit ended one run before its rebuild.
+
+The last partition can now come later than it did. We believe that is because the first ones' requests share the cores with loading.
+A drain of 0.8 GB wrote 3.2. We suspect that the fetched history takes each node over its budget, so that a trim snapshots all its copies in mid-move. Putting that trim off is the next thing to try.
+
+[Bytes to disk](bytes-to-disk.md) are measured apart. Nothing above 5 GB a node has been.
