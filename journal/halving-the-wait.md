@@ -112,3 +112,11 @@ We are at 67 and 25, so **both targets are missed.** These designs were reasoned
 | Give gateways the map before the epochs begin | Nothing | In our traces they already have it before the first epoch serves. |
 | Seal when the command is logged, before its commit | A sync | A command that is then lost leaves copies sealed at an epoch that another command will use. |
 | Drop the trial when the controller is itself an accuser | 3 ms of a freeze | It is the same as a timeout that is 3 ms shorter. |
+
+## A third look
+
+| Change | Why |
+|---|---|
+| [A restarted node loads before it is refilled](healing.md#a-restarted-node-loads-first) | By itself, it took healing's slowest request from 55 ms to 31. |
+| [Epochs open in one round trip](offers.md) | It is the first design in the table above. |
+| Streams wait 10 ms and half the time for which requests were held up, and 35 at most | A kill leaves little backlog, so its streams had waited about 20 ms for nothing. A freeze's wait as long as before. |
