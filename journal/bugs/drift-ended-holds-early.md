@@ -28,3 +28,11 @@ A restart of all members still lost the last active's drift, until nodes [saved 
 
 **An old heartbeat.** With one copy, an active was paused for 1.2 s with its clock stopped, gave a field a deadline, and handed over to a copy that had only just been filled. The field went 0.9 s early (`cluster` seed 10, at 66a4b380).
 The two nodes had shared no partition, so the successor's last heartbeat was from before the pause, and heartbeats always outranked the reading with which a follower starts. Of two readings that contradict each other, the later now counts (`TestAnOldHeartbeatDoesNotOutweighWhatTheActiveHasSaidSince`).
+
+## A loose reading cut a lag short
+
+**Found by** the simulator, after three pauses with stopped clocks had put a partition 656 ms behind its nodes. A field expired 123 ms early after a handover to a node that had just restarted.
+
+**Cause.** That node's only reading of the last active's clock had a round trip of 373 ms. The lag was held to 250 ms more than its lower bound, which was less than the truth. I first suspected the new making up for short pauses; it had added nothing in that run.
+
+**Fix.** The limit is never below the upper bound. `TestALooseReadingOfTheLastActivesClockCutsNoLagShort` guards it.

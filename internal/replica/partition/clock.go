@@ -141,7 +141,7 @@ func (c *Copy) lagBounds(t *Tick, theirs Span, known bool) (least, guess, most i
 	case perhaps < -inStepMs:
 		return perhaps, perhaps, perhaps + mostLagMs
 	case surely > carried+inStepMs || carried > mostLagMs:
-		return surely, perhaps, max(surely, 0) + mostLagMs
+		return surely, perhaps, max(perhaps, max(surely, 0)+mostLagMs) // a slow round trip leaves those far apart
 	}
 	return min(max(surely, 0), mostLagMs), perhaps, mostLagMs
 }
