@@ -70,6 +70,8 @@ type queue struct {
 	skipping              bool // see skip.go
 	numberedAt            host.Instant
 
+	// refusing says that unsent writes are being refused. A refusal may add its client's next letter, which must not send the rest.
+	refusing bool
 	// late says that a request has timed out since the last answer.
 	late bool
 	// upset says that a fault has had it send its requests again since then.
@@ -90,6 +92,10 @@ type queue struct {
 
 func (q *queue) add(r *request) {
 	q.insert(r, nil)
+	if q.refusing {
+		q.wakeBy(q.account.now)
+		return
+	}
 	q.send(host.Never)
 }
 

@@ -237,6 +237,8 @@ func (q *queue) refuseTheLate() {
 // refuseWithin does so for those that have less than some time left, and reports whether there were any.
 func (q *queue) refuseWithin(left time.Duration, why string) (refused bool) {
 	w, spared := q.account.worker, map[*client]bool{}
+	q.refusing = true
+	defer func() { q.refusing = false }()
 	for next := q.head; next != nil; {
 		r, c := next, next.client
 		if next = r.after; c == nil || spared[c] {

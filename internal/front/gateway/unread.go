@@ -76,6 +76,8 @@ func (c *client) withdrawTheRest() {
 	}
 	for _, r := range rest {
 		r.queue.withdraw(r)
+	}
+	for _, r := range rest { // only now, since a failure may add a letter, and so send a queue
 		c.fail(r, errUndelivered)
 	}
 }

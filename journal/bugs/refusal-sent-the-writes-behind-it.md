@@ -1,0 +1,17 @@
+# Writes that were answered `UNAVAILABLE` ran
+
+**Found by** a tester (a model), on real processes, with pipelines of writes and `PUBLISH` behind long scripts. It needs no fault, and no release had it.
+
+**How it showed.** Elements were in a list although their pushes had been refused. In other runs the gateway never reached that partition again.
+
+**Cause.** After a node had handed writes back, the gateway refused those that were nearly out of time, one by one, knowing that none had a number. But answering a write frees the `PUBLISH` behind it, and adding that to the queue sent the whole queue.
+So the rest were numbered and sent, and then refused. If the node handed those back too, their numbers stayed unused, and every later write was out of turn.
+
+**Fix.** A queue sends nothing while it is refusing. The one other loop that fails writes without looking at their numbers again, for a client that does not read, now withdraws them all first.
+
+**Test.** `TestAMessageBehindARefusedWriteSendsNoOtherRefusedWrite`. The second loop was only reasoned through.
+
+**Cost.** One test of a flag for each request, which was not timed.
+
+**What stays.** A message is never withdrawn, so a `PUBLISH` that waits out its timeout behind a script gets `UNKNOWN`. A queue with a message does not [skip its numbers](../long-scripts.md) either, so the writes that it has sent twice can get that too.
+`TestKnownIssueAMessageBehindALongScriptIsInDoubt` shows the first.
