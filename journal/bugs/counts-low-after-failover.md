@@ -21,6 +21,7 @@ That sum could be mended, but the cost grows with the nodes, and a restart of al
 A node that has just started, or just been given its copy, still knows only the listeners that have reached it, so the 50 ms stay.
 
 **Third fix.** After a restart of all nodes, a gateway with a round trip of 80 ms was not counted, since it told its topics only once the node had a map. It now tells them with its login, during the 0.8 s that a restarted node waits. `TestSubscribersAreCountedThroughARestartOfAllNodes` guards it.
+At format level 4 a node votes at once, and `PUBLISH` waits instead. For a time level 3 had both waits, so a restart of 0.5 s timed out the writes behind a message. The simulator found that, and `TestAShortRestartOfAllFailsNoWriteBehindAMessage` guards it.
 
 **Fourth fix.** A small partition was filled and handed over in less than a far gateway's five round trips. Now a gateway tells the active which nodes have taken its topics, and the active neither admits a copy nor hands over before that. So the move waits, and no request does.
 It waits for 2 s at most, and only once for a gateway that stays silent. An active that is stopping, or has too few copies to serve, does not wait, since requests would. `TestANewCopyCountsAFarGatewaysSubscribers` guards it.
