@@ -46,6 +46,12 @@ func TestAWideSubscriberOutlastsANeighboursWritesAndARoleChange(t *testing.T) {
 	for name, fault := range map[string]func(*world, *simhost.Machine){
 		"a failover":       func(_ *world, active *simhost.Machine) { active.Process().Kill() },
 		"a restart of all": func(w *world, _ *simhost.Machine) { w.restartAll() },
+		"a restart that the gateway is slow to notice": func(w *world, _ *simhost.Machine) {
+			w.front.Process().Pause()
+			w.restartAll()
+			w.pass(2 * time.Second)
+			w.front.Process().Resume()
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, gateway.Config{})

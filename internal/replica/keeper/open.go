@@ -38,6 +38,7 @@ func Open(cfg Config) (*Keeper, error) {
 	k.findSpare()
 	var found journal.Found
 	k.Shelf, shelf.Span = shelf, k.segmentSpan
+	k.awaitsListeners = shelf.Bytes() > 0
 	k.Journal, found, err = journal.Open(h, cfg.Env.Owner())
 	lost := inventory.Corrupt // damage that may have hit any copy
 	noJournal := false

@@ -54,7 +54,6 @@ func (c Cause) String() string {
 // trimming is the keeper's state between trims.
 type trimming struct {
 	fullHistory int64        // the most history while the disk is full, or 0; the upkeep thread's
-	sightings   sightings    // the upkeep thread's too
 	unread      atomic.Bool  // hold-history is keeping what would have been trimmed
 	filling     atomic.Bool  // a fill is keeping what would have been trimmed
 	held        atomic.Bool  // the last trim had to leave some of what it had cause to remove
@@ -62,6 +61,7 @@ type trimming struct {
 	backlog     atomic.Pointer[Backlog]
 	lastTrims   lastTrims
 	bounding
+	recency
 	diskBytes atomic.Int64
 }
 
