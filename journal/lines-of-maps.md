@@ -22,7 +22,7 @@ Such a leader appends nothing. It makes the first map of a new **line** (`partma
 
 The family `recovery` takes a minority of the voters away, and gives others old disks, empty disks or no Raft files. An operator forces votes and partitions amid further faults, and the missing nodes return. It requires that:
 
-- the maps never fork within a line, and every later line outnumbers the earlier ones;
+- the maps never fork within a line, and every later line outnumbers the earlier ones. One that has forgotten its predecessor need only start higher by the seconds between them, as below. The check lacked that exception until a partition took 28 epochs in 24 s;
 - a forced partition starts from the best copy on any node that is up;
 - a saved write is given up only if every member that still had it is down at that moment;
 - once all serves again, no new line or forced recovery is needed, whoever returns, and the checker's rules hold for all that follows.

@@ -429,11 +429,14 @@ func (c *cluster) crossLines(s *server, m *partmap.Map) {
 		next.maps, next.latest = c.maps, m
 		c.ledger = next
 	}
+	// A line that knows nothing of the last one starts higher only by the seconds between them (rule 10).
+	seconds := time.Duration(later.Line-earlier.Line) * time.Microsecond / time.Second
+	forgotten := earlier.Line != 0 && later.LineEpoch >= earlier.LineEpoch+record.Epoch(seconds) && later.LineEpoch < partmap.EpochPast(earlier.LineEpoch)
 	for p, e := range earlier.Used() {
 		if id := (epochID{uint64(p), uint64(e.Epoch)}); c.epochs[id] == nil {
 			c.epochs[id] = &epoch{}
 		}
-		if e.Epoch >= later.LineEpoch && !e.Active.IsPlaceholder() || earlier.Index >= later.Line {
+		if e.Epoch >= later.LineEpoch && !e.Active.IsPlaceholder() && !forgotten || earlier.Index >= later.Line {
 			c.violate("raft: map %d, with epoch %d, is not outnumbered by line %d", earlier.Index, e.Epoch, later.Line)
 		}
 	}
