@@ -72,7 +72,6 @@ func Archive(ctx context.Context, c *client.Client, dest string, o ArchiveOption
 		return errors.New("an archive needs format level 4: finish the upgrade first")
 	}
 	a := &archiver{ArchiveOptions: o, marker: newMarker(c, status, o.Parallel, new(Progress)), store: store, spent: map[string]bool{}, prune: make(chan struct{}, 1)}
-	a.spread = o.Every / 4
 	defer a.close()
 	defer a.dropRenewal()
 	var pruning sync.WaitGroup

@@ -4,8 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync/atomic"
-	"time"
 
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cluster/admin"
@@ -14,15 +12,10 @@ import (
 // batchSize is how many of a node's partitions are asked in one round trip.
 const batchSize = 32
 
-// widestGap between two batches is several times what a node needs for one.
-const widestGap = 8 * time.Millisecond
-
 // A question is put to a partition's active until its answers are complete.
 type question struct {
 	command func(p int) []any
 	take    func(p int, reply any, refused error) (complete bool, err error)
-	// spread is the most time over which the batches are spaced, so that writes meet no burst of answers.
-	spread time.Duration
 }
 
 // ask first puts a question to the partitions in batches. Any that need more, or have moved, then get a job of their own.
@@ -38,12 +31,7 @@ func (a *actives) ask(ctx context.Context, status *admin.Status, partitions []in
 			batches[batch[0]] = batch
 		}
 	}
-	var asked atomic.Int64
-	began, gap := time.Now(), min(widestGap, q.spread/time.Duration(max(len(batches), 1)))
 	err := a.each(ctx, status, slices.Collect(maps.Keys(batches)), func(ctx context.Context, conn *client.Conn, first int) error {
-		if err := client.Pause(ctx, time.Duration(asked.Add(1)-1)*gap-time.Since(began)); err != nil {
-			return err
-		}
 		var commands [][]any
 		for _, p := range batches[first] {
 			commands = append(commands, q.command(p))

@@ -159,5 +159,5 @@ func (a *archiver) releaseOtherNames(ctx context.Context) error {
 }
 
 func (a *archiver) tell(ctx context.Context, partitions []int, command func(p int) []any) error {
-	return a.ask(ctx, a.latest, partitions, question{command: command, take: func(_ int, _ any, refused error) (bool, error) { return refused == nil, refused }})
+	return a.ask(ctx, a.latest, partitions, question{command, func(_ int, _ any, refused error) (bool, error) { return refused == nil, refused }})
 }

@@ -46,7 +46,6 @@ type marker struct {
 	latest *admin.Status // lists the partitions of the last mark
 	stale  bool          // the last try failed, so roles may have changed
 	pause  time.Duration
-	spread time.Duration // of the reads after a mark
 }
 
 func newMarker(c *client.Client, status *admin.Status, parallel int, progress *Progress) *marker {

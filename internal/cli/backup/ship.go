@@ -96,7 +96,6 @@ func (k *marker) shipOnce(ctx context.Context, from places, out *bundler) (stret
 	var mu sync.Mutex
 	var gap gapError
 	err = k.ask(ctx, k.latest, behind, question{
-		spread:  k.spread,
 		command: func(p int) []any { return sequelCommand(p, *reached[p], pieceBytes) },
 		take: func(p int, reply any, refused error) (bool, error) {
 			next, end, err := cutPiece(reply, refused, p, *reached[p], s.To[p])
