@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -86,14 +87,17 @@ func TestBackupUnderLoadRestoresAndRollsConsumersBack(t *testing.T) {
 	noError(t, <-taken)
 	old.Node(1).Thaw()
 	noError(t, old.WaitSettled(ctx))
-	time.Sleep(500 * time.Millisecond)
+	manifest := succeeds(backup.Open(ctx, dir, nil, 8, new(backup.Progress)))(t)
+	defer manifest.Close()
+	soon(t, "every partition to change after the backup", func() bool {
+		s, err := old.Status(ctx)
+		return err == nil && !slices.ContainsFunc(s.Partitions, func(p admin.Partition) bool { return p.Seq <= uint64(manifest.Files[p.ID].Seq) })
+	})
 	stop()
 	noError(t, app.HSet(ctx, "cart", "seat", "too late").Err())
 	noError(t, app.Del(ctx, "queue").Err())
 
 	// Replaying the old cluster's changes up to each snapshot says what the backup must hold.
-	manifest := succeeds(backup.Open(ctx, dir, nil, 8, new(backup.Progress)))(t)
-	defer manifest.Close()
 	want, ahead, moved := map[string]any{}, map[int]uint64{}, false
 	for p, file := range manifest.Files {
 		if moved = moved || uint32(file.Epoch) > before.Partitions[p].Epoch; uint64(file.Seq) < before.Partitions[p].Seq {
