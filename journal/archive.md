@@ -71,7 +71,7 @@ These runs were on a quiet host, in turn, with `--rate 60000 --duration 8s`. Tha
 | Slowest write at a kill | 1.1 | 0.94, 1.13 | 0.87, 1.13 |
 
 The ranges overlap, so three runs do not prove the gain. The p99 misses its target, and the others meet theirs only at the median.
-Not tried: spreading the reads over the second, and a check for new databases that is cheaper than a whole status for each mark.
+Not tried: a check for new databases that is cheaper than a whole status for each mark.
 
 ### A backup and a restore
 
@@ -80,6 +80,53 @@ A backup into memory was hardly faster (1.4 s against 1.4 to 1.6), so the limit 
 Sending straight from memory was not built: a slow store would then hold the copy's one snapshot, for which trims and fills wait.
 
 A restore onto three copies takes 3.7 to 4.7 s, or twice as long as three such copies. It reads the snapshots twice, since it checks all before it touches a node.
+
+### One node at a time
+
+That explanation missed a cause, which the nodes' logs showed. An active's partitions are numbered side by side, and both commands took them in order. So one active worked at a time, however many there were.
+A restore also rested for a second at its end, since its polling counted the load as the cost of a status.
+
+Each row adds a change to those above it. Four idle nodes and the program shared four Xeon cores of a busy machine, with 285 MB in 1,024 partitions. A synced copy of that took 0.75 to 1.45 s.
+
+| | Backup, s: median and range of three | Restore, s: two runs | The program's processor time in those restores, s |
+|---|--:|--:|--:|
+| Before | 3.4 (2.0 to 5.7) | 5.3, 4.9 | 2.4, 2.3 |
+| Actives take turns | 1.9 (1.5 to 2.2) | 5.1, 5.7 | 2.2, 2.4 |
+| No rest at the end, which changes only a restore | 2.5 (1.5 to 3.1) | 3.8, 4.2 | 2.1, 2.4 |
+| 32 MiB of ballast for the collector | 2.1 (1.9 to 2.3) | 4.4, 3.9 | 1.6, 1.8 |
+| **Reading through 4 KiB, not 128** | 1.6 (1.5 to 1.7) | 3.7, 3.8 | 1.4, 1.5 |
+| With `--parallel 32` | 1.1 (1.1 to 1.2) | 3.3, 4.3 | 1.4, 1.7 |
+
+The small buffer changes only a restore too, so the backup's column shows how large the noise is. The default stays at 8, since [32 at least doubled the write p99](backup.md#how-many-at-once).
+
+On one machine the limit is the processors, and not the disk. A copy takes 0.24 s of processor time. A backup takes 1.6 s in the program and 2.1 s in the nodes, and writes and syncs each partition twice.
+A restore takes 11 s in the nodes. A quarter of that is filling replicas and a seventh is building keys, in a flat profile. Eight cores need 1.4 s for it, which is as long as three copies take.
+
+### At 70% of the rate flat out
+
+The benchmark now offers that, and takes its backups before the kill, whose healing had shared the disk with them. It also times three copies at once as a restore's limit. That is about half of three copies in turn, so the earlier ratio of two was too kind.
+
+e2c4a860 took turns with f92e1311, which has the four changes above. It also spreads the reads after a mark over a quarter of a second, in the hope of a lower p99. [Performance](../docs/performance.md#archives-and-backups) has the command. Pairs are without the archive and with it.
+
+| | Offered, thousands a second | Age at p99, s | Write p99, ms | Flat out, thousands | Slowest write at a kill, ms | Backup, s: idle, under load, a copy | Restore, s: and three copies | Cores waited for the host, s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Before | 31 | 1.14 | 513, 49 | 47, 52 | 208, 200 | 3.0, 4.1, 0.98 | 5.7, 1.47 | 416 |
+| | 48 | 1.15 | 1,237, 1,035 | 57, 60 | 230, 700 | 3.0, 4.6, 1.00 | 7.0, 1.66 | 397 |
+| | 58 | 1.14 | 304, 286 | 85, 87 | 364, 97 | 2.5, 3.5, 0.84 | 5.2, 1.33 | 231 |
+| After | 34 | 1.33 | 173, 519 | 57, 96 | 101, 109 | 3.0, 3.7, 1.06 | 5.3, 1.51 | 414 |
+| | 47 | 1.32 | 256, 790 | 69, 57 | 98, 344 | 2.3, 3.6, 0.82 | 4.7, 1.46 | 335 |
+| | 62 | 1.28 | 257, 14 | 80, 127 | 826, 29 | 2.7, 4.5, 0.92 | 3.8, 1.19 | 198 |
+
+The host was overloaded, so these say nothing of latency or throughput. Each transfer was timed next to its copy, and those ratios are steady. They are from the clusters without an archive.
+
+| Over the disk's limit, target 1.5 | Before | After |
+|---|--:|--:|
+| An idle backup | 3.0 (3.0 to 3.0) | 2.9 (2.8 to 2.9) |
+| A backup under load | 4.2 (4.2 to 4.6) | 4.4 (3.5 to 4.8) |
+| A restore | 3.9 (3.9 to 4.2) | 3.2 (3.2 to 3.5) |
+
+All three miss. Taking turns gained a backup nearly nothing here, where the nodes share their cores and disk. It has not been measured on separate machines.
+Spreading the reads added 0.18 s to the age and showed no gain, so it was reverted. It deserves a run on a quiet host.
 
 ## Known limits
 
