@@ -120,3 +120,31 @@ We are at 67 and 25, so **both targets are missed.** These designs were reasoned
 | [A restarted node loads before it is refilled](healing.md#a-restarted-node-loads-first) | By itself, it took healing's slowest request from 55 ms to 31. |
 | [Epochs open in one round trip](offers.md) | It is the first design in the table above. |
 | Streams wait 10 ms and half the time for which requests were held up, and 35 at most | A kill leaves little backlog, so its streams had waited about 20 ms for nothing. A freeze's wait as long as before. |
+
+The last two were not timed apart. All three then took turns with 1b2439f8, at 150,000 operations a second through a gateway, with five kills and five freezes on each of four clusters.
+**The host was busy.** In a run of about 70 s the machine's cores waited for it for 3 to 102 s in all with 1b2439f8, and for 3 to 315 with 8cb4d78c. In the quiet sittings that was mostly under 1.
+
+| Median / worst of 20 trials | 1b2439f8 | 8cb4d78c |
+|---|--:|--:|
+| Kill: slowest request, ms | 48 / 72 | 36 / 76 |
+| Kill: slowest stream | 58 / 74 | 52 / 92 |
+| Kill: slowest request while healing | 45 / 283 | 54 / 181 |
+| Kill: write p99 while healing, over before | 2.2 / 16.6 | 2.5 / 4.9 |
+| Kill: seconds until every copy is back | 3.0 / 4.2 | 3.3 / 6.9 |
+| Freeze: slowest request, ms | 109 / 158 | 82 / 124 |
+| Freeze: slowest stream | 118 / 158 | 126 / 180 |
+| Freeze: slowest request while healing | 58 / 123 | 48 / 97 |
+| Freeze: write p99 while healing, over before | 1.7 / 4.9 | 1.6 / 3.1 |
+| Kill with a round trip of 1 ms; three trials | 67 / 142 | 38 / 92 |
+| Freeze, likewise | 133 / 209 | 90 / 96 |
+
+**The targets for a kill, a freeze and p99 while healing are all missed.** Streams no longer wait longer at a kill than with 1b2439f8.
+This sitting does not confirm the gain in healing: its slowest request is still above 1b2439f8's, and a freeze's streams are slower too. Only five quiet trials show that gain, so this needs repeating on a quiet machine.
+The rows with a round trip flatter us, since the cores waited for 77 s with 1b2439f8 and for 6 with 8cb4d78c.
+
+Just before these changes, c3afa3ea took turns with 1b2439f8 in a quiet sitting, for six trials each. A killed controller took 28 ms (worst 32) against 37 (47), and a cut 62 (82) against 94 (101).
+
+One round trip less leaves the floors at about 47 and 10 ms. A kill's target is about a calm trial's slowest request, which was 14 to 28 ms in that sitting.
+From a verdict on a killed controller to the map took 5 to 7 ms, of which deciding is about 1. We did not shorten that, nor make a false failover cheaper in any way but the epochs.
+
+On sixty machines, a node whose host took much of its time was found slow nine times in five minutes. It seems well while it has no roles, and its strikes lapse after 10 s. A longer probation for slowness was not tried.
