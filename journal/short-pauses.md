@@ -38,6 +38,7 @@ With replicas, that one pause could be known, but only by the two designs above 
 
 **With one copy it cannot be known.** The node is cut off, which it must serve through. In run A it gives a key 60 s, and then pauses for 5 s. In run B it pauses first, and the command comes as it wakes.
 Its clocks show the same at every step, if its wall clock is put right only later, and the others hear the same silence. Afterwards the key has 55 s left in A, and 60 s in B.
+A second reader checked this proof. It needs the cut, and a client that sends no time of its own, as no stock client does.
 
 ## Cost
 

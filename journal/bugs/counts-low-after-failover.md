@@ -37,3 +37,8 @@ Baton errs high while the gateway's link to the active lasts, and low once there
 | Log each subscription | `SUBSCRIBE` would need a sync and room on the disk. A dead gateway's subscribers would be counted until a timeout, and a frozen one's dropped at the same timeout, so the count is still wrong for one of them. |
 | Log who listens, and wait for them | A gateway that died with the node would hold up every `PUBLISH`, and the partition's writes behind it. |
 | Hold `PUBLISH` until a copy is half a second old | Every planned move of a small partition would delay its writes by that much. |
+
+A second reader checked that proof, and it holds. It shows that some count must be wrong, not that it must be low.
+
+**A count that is too high** turned up in that check, and is open. If a link dies with no word to the node, its gateway dials another, and the node counts the subscribers of both. On real processes one subscriber was still counted twice after 87 s, when the run ended.
+The proof does not cover this: a listener could name itself, and so replace its old link. `e2e/known/subscriber_counted_twice.py` is expected to fail.

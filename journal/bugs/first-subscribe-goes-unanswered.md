@@ -22,4 +22,6 @@ The error brings the worse bug back. Waiting suits these libraries, but gives up
 
 **Confirming now and catching up later** was reasoned through. The gateway would need a place in the log from between the command and its confirmation, and it has none. The start of its map's epoch would repeat hours of messages. The start of the next would miss some, if the outage was only the gateway's own cut. A place found by time would make P9 depend on the gateway's clock, which a pause stops.
 
+A second reader checked both arguments. They hold for a gateway that has no place in that partition's log. One with another subscriber there has a place from before the outage, so it could confirm, at the price of repeating what was published since.
+
 **Tests.** `TestASubscriptionThatMayBeARenewalGetsNoErrorInAnOutage`, and `e2e/known/first_subscribe_goes_unanswered.py` for what is open.

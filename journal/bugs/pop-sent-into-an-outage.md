@@ -21,6 +21,8 @@ A pop that came within a timeout of an outage's start could still be sent into i
 | Does so, and keeps the element for that connection's next pop | A pool may never pop on that connection again, and Celery exits at the error, so the element is lost. The next pop would also take effect before it was sent. |
 | Answers `UNAVAILABLE`, having only reserved the element | The client must get the element before the node hears that it has, or the same doubt moves to that second write. A node that hears nothing cannot tell a delivery from a refusal. It must lose the element, deliver it twice, or lock the key for as long as one gateway is silent. |
 
+A second reader checked this, and it holds: a pop that was saved just before a cut, and one that never arrived, look the same to the gateway.
+
 **The checker** (`check/latepop.go`) lets a pop be late only around a fault, only if its gateway was not refusing that partition's writes already when it was sent, or when the pop before it ended, only if its key may have had an element, and only until another call shows that its partition is back. Only its client may end the wait, and the calls behind it are timed from its reply. A gateway that has been stopping for its timeout and 5 s may answer it `UNKNOWN`, since a drain is bounded: the rule had forbidden that, which failed 3 seeds of 900.
 
 **Test.** `TestAPopThatWasNeverCalledDoesNotWaitOutAnOutage`, `TestAPopIsNotSentIntoAKnownOutage`, `TestAPopIsNotSentToAnActiveThatHasLostItsReplicas`, and the cases of `TestGatewayRules`.
