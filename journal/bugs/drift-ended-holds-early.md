@@ -35,4 +35,4 @@ The two nodes had shared no partition, so the successor's last heartbeat was fro
 
 **Cause.** That node's only reading of the last active's clock had a round trip of 373 ms. The lag was held to 250 ms more than its lower bound, which was less than the truth. I first suspected the new making up for short pauses; it had added nothing in that run.
 
-**Fix.** The limit is never below the upper bound. `TestALooseReadingOfTheLastActivesClockCutsNoLagShort` guards it.
+**Fix.** The limit is never below the upper bound. My first form left out the case in which the clocks seem to be in step, which a second reader saw. `TestALooseReadingOfTheLastActivesClockCutsNoLagShort` guards it.

@@ -127,6 +127,7 @@ func (c *Copy) takeOver(t *Tick) {
 
 // lagBounds says how far the predecessor's time can be behind this node's clock, and what to take if no record has
 // shown it. While the nodes' clocks are in step, that is at most mostLagMs, however many actives there have been.
+// A reading with a slower round trip cannot show that they are, so it allows more, or a life could end early.
 func (c *Copy) lagBounds(t *Tick, theirs Span, known bool) (least, guess, most int64) {
 	const inStepMs = 10
 	if !known && t.Clock != nil && c.heardAsMember() { // at level 3, the record may be all that a node has just after its start
@@ -141,9 +142,9 @@ func (c *Copy) lagBounds(t *Tick, theirs Span, known bool) (least, guess, most i
 	case perhaps < -inStepMs:
 		return perhaps, perhaps, perhaps + mostLagMs
 	case surely > carried+inStepMs || carried > mostLagMs:
-		return surely, perhaps, max(perhaps, max(surely, 0)+mostLagMs) // a slow round trip leaves those far apart
+		return surely, perhaps, max(perhaps, max(surely, 0)+mostLagMs)
 	}
-	return min(max(surely, 0), mostLagMs), perhaps, mostLagMs
+	return min(max(surely, 0), mostLagMs), perhaps, max(perhaps, mostLagMs)
 }
 
 // heardAsMember reports that a new active was sent its log's last record in the epoch before, as a member. That was no
