@@ -6,7 +6,7 @@
 
 **Cause.** Celery takes any error reply for fatal. A gateway cannot know it from other users of redis-py, and to close a connection in place of the error would have those send their writes again.
 
-**What helps.** With a gateway of `--timeout 50s`, the tester's workers ran 306 jobs of 306 through five outages of 4 to 9 s. With `broker_channel_error_retry` alone they lived, but 1 to 2% of jobs had not run 70 s later. In six more runs of 6,000 jobs, four jobs stayed in Celery's `unacked` hash, where they wait an hour for its visibility timeout. In one run three were in neither that nor the queue. Celery writes the hash only after its pop, so an error there would drop the job, but that run had no record to show it.
+**What helps.** With a gateway of `--timeout 50s`, the tester's workers ran 306 jobs of 306 through five outages of 4 to 9 s. With `broker_channel_error_retry` alone they lived, but 1 to 2% of jobs had not run 70 s later. In six more runs of 6,000 jobs, four jobs stayed in Celery's `unacked` hash, where they wait an hour for its visibility timeout. In one run three were in neither that nor the queue. Celery writes the hash only after its pop, so an error there would drop the job, but that run had no record to show it. A node that is killed at just that point does show it: the job is in neither place, and never runs. With `--timeout 50s` it runs.
 
 **Other answers were tried,** by rewriting `UNAVAILABLE` in a proxy. The cells count the workers that outlived three outages of 14 s.
 
@@ -21,4 +21,4 @@
 A busy worker has a write on its way when the outage begins, and exits at its `UNKNOWN`. Whatever Celery survives there, redis-py answers by sending the write again. So no reply both keeps the worker and keeps P8, and only waiting does.
 A second reader checked the argument, but did not repeat the trials. It covers busy workers only: by the table, `LOADING` for a pop that was never sent might keep an idle one.
 
-**Test.** `e2e/known/celery_exits_in_an_outage.py`.
+**Tests.** `celery_exits_in_an_outage.py` and `celery_drops_a_job_in_an_outage.py`, in `e2e/known`.

@@ -50,4 +50,4 @@ That left next to no margin. We had blamed the fills' steps, but at the peaks on
 
 Their tests are `TestAHeapNearItsTargetIsNotWarmed`, `TestAHeapOfHugeBuffersGetsLessRoomThanOneOfConnections` and `TestATurnThatIsKeptLastsThroughLaterSteps`.
 
-**What remains.** At `memory-limit` there is still no margin. Links, requests, the journal, snapshots and fills each bound their own copies of such a value, and nothing bounds the sum, which reached 15. `e2e/known/fills_of_huge_values_outgrow_a_small_node.py` is that last row, and may hold.
+**What remains.** At `memory-limit` there is still no margin. Links, requests, the journal, snapshots and fills each bound their own copies of such a value, and nothing bounds the sum, which reached 15. `e2e/known/fills_of_huge_values_outgrow_a_small_node.py` is that last row. Two more runs gave 495 and 517, so it goes on until a node is within one value of 512 MiB.

@@ -32,7 +32,8 @@ A read that shows a key gone logged its expiry, which holds the value. With no r
 - **It put the expiry before later writes.** So once there is room, a write first logs all that are due. Replicas note the shortage too, so a new active does the same.
 
 We had rejected the second half before, because a delete would wait for expiries on a disk that needs the delete first. So a delete that has room when expiries have none goes ahead. So does any write after a restart of all nodes on freed disks.
-The expiry then comes later in the stream, as it does for a key that only `SCAN` has passed over.
+The expiry then comes later in the stream, as it does for a key that only `SCAN` has passed over. `e2e/known/expiry_logged_after_a_later_write.py` shows that after a restart.
+In such runs no key came back, each expiry came once with its value, and it came before the next write of its own key.
 
 | Also considered | Verdict |
 |---|---|

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/testing/known"
 )
 
 // contend has each caller send one transaction on the same keys of two partitions. It returns how many got an error.
@@ -51,5 +52,24 @@ func TestContendingTransactionsOutlastAShortRestart(t *testing.T) {
 		for _, k := range callers { // behind any that is still in doubt
 			k.send("DEL a", "DEL b").expect(":", ":")
 		}
+	})
+}
+
+func TestKnownIssueALargeBacklogOfContendingTransactionsTimesOut(t *testing.T) {
+	play(t, admin.Init{Nodes: 3, Partitions: 2, Copies: 3, MinCopies: 2}, func(c *cluster) {
+		c.shape.gateway.Crossings = true
+		c.addGateway("g")
+		for _, s := range c.servers {
+			s.Disk().SyncLatency = 8 * ms
+		}
+		c.expect(c.pass(time.Second))
+		callers := make([]*caller, 150)
+		for i := range callers {
+			callers[i] = c.callAddr(c.relays[0].addr)
+		}
+		failed := contend(callers, func() {})
+		known.Issue(t, failed > 0, "%d of %d failed with no fault", failed, len(callers))
+		c.expect(c.pass(10 * time.Second))
+		callers[0].send("DEL a", "DEL b").expect(":", ":")
 	})
 }

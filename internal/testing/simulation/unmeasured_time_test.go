@@ -69,3 +69,19 @@ func TestKnownIssueDriftThatNoNodeHasSeenIsLostAtARestart(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// The machines stay up, so their kernels have measured the stop.
+func TestKnownIssueClocksSetForwardWhileAllNodesAreStoppedShortenLives(t *testing.T) {
+	onThree(t, newRun(1, nil), func(c *cluster) {
+		lost := c.lifeLostIn(func() {
+			c.crash("fault: kill of all", false, c.inService()...)
+			c.setClocks(time.Minute)
+			c.heal()
+			c.expect(c.settle())
+		})
+		if lost > time.Minute {
+			c.violate("clocks that were set by a minute took %v off a key's life", lost)
+		}
+		known.Issue(t, lost > 250*ms, "%v was taken off a key's life", lost)
+	})
+}

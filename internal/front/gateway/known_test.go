@@ -1,0 +1,39 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/testing/known"
+)
+
+func TestKnownIssueAPopOnItsWayOutwaitsTheTimeout(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	active, pusher := w.active("q"), w.dialer("q")()
+	w.dial().says("DEL q", ":0") // which opens the gateway's id
+	c, began := w.dial().blocks("BLPOP q 1"), w.Now()
+	w.Slow(active, w.front, 50*ms, 0)
+	pusher.says("RPUSH q 0", ":1")
+	w.pass(70 * ms)
+	for _, m := range w.machines {
+		w.Cut(w.front, m)
+	}
+	c.SetTimeout(time.Second + 2*gateway.DefaultTimeout)
+	reply, err := c.receive()
+	known.Issue(t, err != nil, "after %v it had got %q and %v", w.Now()-began, reply.Text, err)
+}
+
+func TestKnownIssueAFrozenGatewaysSubscriberIsUncountedAfterARestartOfAll(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	far := w.NewMachine("far").Boot()
+	must(gateway.Start(far, w.config, must(far.Listen("far:6379")), nil))
+	sub := w.dialFrom(w.clients, "far:6379").says("SUBSCRIBE news", "*[…")
+	far.Pause()
+	w.restartAll()
+	w.settle()
+	count := w.dial().send("PUBLISH news x").next()
+	far.Resume()
+	sub.expect(message("news", "x"))
+	known.Issue(t, count.String() == ":0", "PUBLISH gave %s, and one subscriber heard it", count)
+}
