@@ -105,6 +105,16 @@ func TestArchiversThatChoseTwoNamesKeepOne(t *testing.T) {
 	}
 }
 
+// awaitTrimPast waits until the first node has trimmed so many changes of some partition.
+func (d *depot) awaitTrimPast(changes int) {
+	d.t.Helper()
+	d.await("the trim", func(s *admin.Status) bool {
+		return slices.ContainsFunc(s.Nodes[0].LastTrims, func(trim admin.Trim) bool {
+			return slices.ContainsFunc(trim.Through, func(p admin.Trimmed) bool { return int(p.Seq) > changes })
+		})
+	})
+}
+
 func TestAShortHistoryNeitherStarvesNorFillsAnArchive(t *testing.T) {
 	d, dest := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1024, Flags: shortHistory}), t.TempDir()
 	glob := func(pattern string) []string { return succeeds(filepath.Glob(dest + pattern))(t) }
@@ -116,11 +126,7 @@ func TestAShortHistoryNeitherStarvesNorFillsAnArchive(t *testing.T) {
 		})
 		d.must(a.Process.Signal(syscall.SIGSTOP))
 		d.set("{busy}", 1, 300, 1<<20)
-		d.await("half of that is trimmed", func(s *admin.Status) bool {
-			return slices.ContainsFunc(s.Nodes[0].LastTrims, func(trim admin.Trim) bool {
-				return slices.ContainsFunc(trim.Through, func(p admin.Trimmed) bool { return int(p.Seq) > d.writes-150 })
-			})
-		})
+		d.awaitTrimPast(d.writes - 150)
 		known = glob("/snapshots/*/*/*")
 		d.must(a.Process.Signal(syscall.SIGCONT))
 	}

@@ -174,6 +174,7 @@ func TestHistoryIsHeldForAnArchiveAndAGapIsTold(t *testing.T) {
 	d.Node(0).Flags = []string{"--hold-history=false"}
 	d.bounce(0)
 	d.set("{busy}", 1, 400, 1<<20)
+	d.awaitTrimPast(300)
 	d.archive(dest).await("has a gap")
 	d.awaitMark()
 	d.wantRestored(d.saved, dest)
