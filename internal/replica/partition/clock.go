@@ -127,7 +127,7 @@ func (c *Copy) takeOver(t *Tick) {
 
 // lagBounds says how far the predecessor's time can be behind this node's clock, and what to take if no record has
 // shown it. While the nodes' clocks are in step, that is at most mostLagMs, however many actives there have been.
-// A reading with a slower round trip cannot show that they are, so it allows more, or a life could end early.
+// A reading with a slow round trip cannot show that they are, so it allows more, or a life could end early.
 func (c *Copy) lagBounds(t *Tick, theirs Span, known bool) (least, guess, most int64) {
 	const inStepMs = 10
 	if !known && t.Clock != nil && c.heardAsMember() { // at level 3, the record may be all that a node has just after its start
@@ -143,8 +143,10 @@ func (c *Copy) lagBounds(t *Tick, theirs Span, known bool) (least, guess, most i
 		return perhaps, perhaps, perhaps + mostLagMs
 	case surely > carried+inStepMs || carried > mostLagMs:
 		return surely, perhaps, max(perhaps, max(surely, 0)+mostLagMs)
+	case perhaps > carried+inStepMs:
+		return max(surely, 0), perhaps, max(perhaps, mostLagMs)
 	}
-	return min(max(surely, 0), mostLagMs), perhaps, max(perhaps, mostLagMs)
+	return min(max(surely, 0), mostLagMs), perhaps, mostLagMs
 }
 
 // heardAsMember reports that a new active was sent its log's last record in the epoch before, as a member. That was no

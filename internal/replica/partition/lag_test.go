@@ -16,3 +16,12 @@ func TestALooseReadingOfTheLastActivesClockCutsNoLagShort(t *testing.T) {
 		}
 	}
 }
+
+func TestALagDoesNotCreepPastItsLimitWhileClocksAreInStep(t *testing.T) {
+	const nowMs, tripMs = 1_000_000, 3
+	var c Copy
+	c.log.Branch.LevelMs = nowMs - tripMs + mostLagMs*lagRatio
+	if _, _, most := c.lagBounds(&Tick{NowMs: nowMs}, Span{nowMs - tripMs, nowMs}, true); most > mostLagMs {
+		t.Errorf("the lag may grow to %d", most)
+	}
+}
