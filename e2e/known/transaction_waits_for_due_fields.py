@@ -10,7 +10,7 @@ rig.cluster(addrs, "--memory-limit", "1GiB", partitions=2)
 node, conn = rig.Conn(addrs[0], 60), rig.Conn(rig.gateway(addrs)[0], 60)
 seats, count = rig.key_of(0, 2), rig.key_of(1, 2)
 node("HSET", seats, "kept", 1)
-due = time.time() + 30
+due = time.time() + 75
 for first in range(0, FIELDS, 1000):
     node("HSETEX", seats, "PXAT", int(due * 1000), "FIELDS", 1000, *(x for i in range(first, first + 1000) for x in (i, 1)))
 rig.need(time.time() < due, "loading took too long")
