@@ -107,6 +107,43 @@ We corrupted a record in 27 ways, and each was caught by its rule. Four planted 
 
 Our one false alarm was a miss before an `UNSUBSCRIBE` that had waited for the timeout, which P9 allows.
 
+## The third check: transactions, Redis streams, the archive and mixed releases
+
+Somebody who wrote none of Baton repeated the check for v0.4.0, with earlier testers' recorders and some new ones. Seven stages ran in turn, each on four or five real nodes and their gateways, on four cores of a busy machine.
+They had single faults, two at once, slow scripts, mixed releases, transactions, Redis streams, and the archive. Besides the earlier faults, packets were dropped, connections reset and killed, and gateways handed over.
+
+The last pass, on 2a4280ca, had 1.87M answers and 151 faults. One on 10074cfd, without the slow scripts, had 2.04M and 137. **Every row held in both.**
+
+| Promise | How it was checked |
+|---|---|
+| P1, P6, P7 | Each write to a shared key also appends its id to a list, which gives the order. Every reply must fit that and real time, and no refused write is in it. Replies and final values equal Valkey's. |
+| P2, P3 | Three readers of all streams agree, have no gap, and add up to the keys. Each end has a reason and the right sequence. |
+| P4 | No epoch is served by two nodes. A frozen node's keys are overwritten, reads and writes are queued at it, and it is thawed. |
+| P5 | No stream request takes 5 s, no process ends by itself, and the cluster is healthy at the end. Role changes were not timed one by one. |
+| P8 | No two increments get one value, and each counter ends between those answered and those in doubt. Errors come in time, and are not of a kind that clients retry. |
+| P9, and blocking pops | As in the second check. |
+| P10 | Transactions, scripts and watches read and append to lists in several partitions. None is torn, their dependencies and real time form no cycle, and each has its message and all its parts in the streams. |
+| P11 | Random stream commands are compared with Valkey. Groups deliver each entry once, and a reader from `$` misses none. Mirrors from the changes equal the cluster. |
+| Lifetimes | `PTTL` against the client's clock: at most 1.5% and 3 ms short, and 255 ms long. |
+| Named consumers | Two members of a name in `baton follow` are killed and frozen, and two clients use `CHANGES.CONSUME`. Each name gets every value that six counters took. |
+| Archive and backups | Two archivers are killed and frozen too. Each restore keeps the sum of some accounts. It has a prefix of each chain of writes across partitions, which ends at about the time stated. |
+| Mixed releases | The first stage's load and rules, with nodes and gateways that change between v0.3.0 and this release as they restart. The upgrade is then finished through a kill or a freeze. |
+
+Runs aimed at the latest changes found nothing either: three nodes with 256 partitions under 91 overlapping faults, reads of due keys on three full disks through a restart of all,
+a `RENAME` of 400,000 due fields through a failover, and the limits on connections.
+
+### That the third checker can fail
+
+Every pass ends with four forged records, and fails unless the expected rules catch them. They have lost writes, stale reads, gaps in streams, lost pops and messages, short lives, a named consumer's gaps, swapped transactions, a repeated delivery and a hole in a restore.
+
+### False alarms
+
+Two rules were wrong, and we changed them. Nobody else has checked those changes.
+
+- A client found its connection closed 1.7 s after its gateway had been restarted. The rule excused only a fault during the request. It now excuses one since the connection last answered.
+- Scripts that run for about a second were answered after up to 5.4 s, with a timeout of 1.8 s. P8 does not count the time for which a connection's own script runs, which a client cannot measure. So those scripts are not timed.
+
 ## Not covered
 
 The recorder cut no power, delayed no packet, set no clock, and trimmed history only for its age. A killed process keeps its page cache, so this says nothing of syncs. Imports came from one server, and not from a cluster.
+The third check used no TLS, users, buckets or forced recovery.
