@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/testing/testcluster"
 )
 
@@ -18,7 +19,8 @@ func TestDamagedBoundsAreWrittenAgain(t *testing.T) {
 	for !whole() {
 		d.set("filler", 4, 16, 1<<20)
 	}
-	d.bounceAll() // so that no trim is still to come
+	d.bounceAll()
+	d.await("no trim is still to come", func(s *admin.Status) bool { return s.Nodes[0].HistoryBytes <= 16<<20 })
 	d.must(os.WriteFile(file, []byte("damage"), 0o600))
 	if out := d.cli("scrub"); !whole() {
 		t.Errorf("the scrub left the file damaged, and printed:\n%s", out)

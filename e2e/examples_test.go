@@ -109,9 +109,11 @@ func (r *exampleRun) weather(processes int, check func()) {
 	r.await("the history is trimmed", func(s *admin.Status) bool {
 		return !slices.ContainsFunc(s.Nodes, func(n admin.Node) bool { return n.HistoryBytes > 1<<20 })
 	})
-	if r.follow(changes.Config{Positions: positions, UntilNow: true}).until(nil).snapshots == 0 {
-		r.t.Fatal("no position was trimmed")
-	}
+	soon(r.t, "a position to be trimmed", func() bool { // the padding may still have been in the journals
+		m := r.follow(changes.Config{Positions: positions, UntilNow: true}).until(nil)
+		m.Close()
+		return m.snapshots > 0
+	})
 	r.start(processes)
 	var backup string
 	r.shop(func() { backup = r.backUp() })

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/testing/testcluster"
 	"example.com/baton/internal/testing/testcluster/wire"
 )
@@ -18,6 +19,7 @@ func TestFollowGetsAnOverwriteOrAPutInItsPlace(t *testing.T) {
 			conn.Want("+OK", "SET", "filler", filler)
 		}
 	}
+	o.await("the trims are over", func(s *admin.Status) bool { return s.Nodes[0].HistoryBytes <= 32<<20 })
 	conn.Pipeline([]string{"MULTI"}, []string{"APPEND", "log", "end"}, []string{"SETRANGE", "log", "1", "y"}, []string{"DEL", "log"}, []string{"EXEC"})
 
 	o.says(`overwrite "log" at 20000 "end"\n.*overwrite "log" at 1 "y"\n.*delete "log"`, "follow", "--until", "now", "--prefix", "log", "--accept", "overwrite")

@@ -84,7 +84,9 @@ func (x transfer) through() (*testcluster.Gateway, func() error) {
 }
 
 func (d *depot) awaitUp(nodes int) {
-	d.await("the others are down", func(s *admin.Status) bool { return s.Controller != "" && client.Count(s).Up == nodes })
+	d.await("the others are down", func(s *admin.Status) bool {
+		return s.Controller != "" && client.Count(s).Up == nodes && d.Agrees(s)
+	})
 }
 
 func TestARecoveryNamesATransactionThatAnOldDiskBringsBack(t *testing.T) {
