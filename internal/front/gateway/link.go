@@ -44,6 +44,7 @@ type link struct {
 	partitions int // whose active the node is
 	standbyFor int // feeds (standby.go)
 
+	demand   demand
 	dialing  bool
 	redialAt host.Instant
 	redial   time.Duration
@@ -103,6 +104,8 @@ func (l *link) dial() {
 	case l.partitions+l.standbyFor == 0 && !l.seed && (a.followsMap() || !a.cluster.knows(l.addr)):
 		a.forget(l)
 	case a.idle():
+	case l.mayLieDormant():
+		l.demand = dormant
 	case a.now < l.redialAt:
 		l.task.RunBy(l.redialAt)
 	default:
@@ -180,6 +183,9 @@ func (l *link) fail(why error) {
 			q.loseSendings(causeLink)
 		}
 	}
+	if a.forwards && len(a.waitingFor(l)) == 0 {
+		l.demand = unasked
+	}
 	a.listener.lostLink(l)
 	if followed {
 		a.lostFollower()
@@ -191,6 +197,7 @@ func (l *link) fail(why error) {
 }
 
 func (l *link) takesRequests() bool {
+	l.noteDemand()
 	if l.up && l.out.unsent() >= maxLinkOutBytes {
 		l.congested = true
 		return false
