@@ -171,7 +171,7 @@ func (e *Endpoint) Dial(addr string, to partmap.NodeID, purpose Purpose) (c *Con
 }
 
 func shake(raw host.Conn, steps func(*Conn) error) (*Conn, error) {
-	raw.SetTimeout(8 * handshakeTimeout)
+	raw.SetTimeout(handshakeTimeout)
 	c := &Conn{Conn: raw, limit: handshakeBytes}
 	if err := steps(c); err != nil {
 		_ = raw.Close()

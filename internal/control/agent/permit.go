@@ -105,7 +105,7 @@ func (a *Agent) keepPermit(now host.Instant) {
 	interval := timing.PermitTime / 10
 	witnessing := a.driver.leads() && a.driver.controller.AwaitsWitnesses()
 	if short || awaited || witnessing {
-		interval = min(interval, interval/100*time.Duration(max(10, len(a.told.Nodes))))
+		interval /= 10
 	}
 	if a.askedPermitAt != 0 && now.Sub(a.askedPermitAt) < interval || a.told.Index == 0 {
 		return
