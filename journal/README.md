@@ -158,5 +158,6 @@ An entry tells of the code as it was then, so some name packages that have since
 - [fleet](fleet.md): What runs on 60 and 1,000 nodes taught
 - [baseline](baseline.md): The first version that ran, 32ba10a, and its figures
 - [figures-at-679f921](figures-at-679f921.md): All the measured figures of the first release
+- [figures-of-earlier-fleets](figures-of-earlier-fleets.md): Sixty machines and a thousand nodes before format level 4, and nine beside Valkey
 - [figures-up-to-1b2439f8](figures-up-to-1b2439f8.md): Those of the second and third, with the comparisons with Valkey
 - [cost-of-level-4](cost-of-level-4.md): What the redesigns of v0.4.0 cost the on-sale together

@@ -45,4 +45,6 @@ Memory is **not bounded**: it is about 1 KiB for each call of these records. It 
 
 The next step is a shelf for each group, with its calls and changes. Replay would keep only each group's present keys, and the order of a connection's calls would be
 judged from the ranges of sequences that fit each read. Marks can be joined on shelves by their hash. The graph can be sorted by time on disk, and a vertex dropped once all before it are.
-The recorder also keeps its own events in memory until it ends.
+`baton-faults run` also keeps its events in memory until it ends, though `record` writes them as it goes.
+
+On sixty machines, a record of 228,000 calls and 233 MB took 1 GiB and 51 s.

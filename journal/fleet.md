@@ -1,6 +1,6 @@
 # On separate machines: 60 nodes, then 1,000
 
-The first runs' figures are among [those at 679f921](figures-at-679f921.md#a-fleet-of-60), and [the latest](#sixty-machines-through-gateways) are in the manual. This is what the runs taught us. The protocol held from the first: power cuts of
+The first runs' figures are among [those at 679f921](figures-at-679f921.md#a-fleet-of-60), and [the latest](../docs/fleet.md) are in the manual. This is what the runs taught us. The protocol held from the first: power cuts of
 a node, a zone and everything lost no write. What broke was everything that one machine had made free: agreeing clocks, spare cores, and asking all nodes at once.
 
 ## Know the network first
@@ -101,7 +101,7 @@ After a power cut of all nodes it can take about a dozen terms before a controll
 
 ## Sixty machines, through gateways
 
-[The figures](../docs/fleet.md) are for the version with gateways, short leases and paced healing. At 679f921 one node's fault cost stock clients 0.4 to 0.85 s, a limp 5 to 10 s and healing 2 to 6 s, on two cores.
+[The figures](figures-of-earlier-fleets.md) are for the version with gateways, short leases and paced healing. At 679f921 one node's fault cost stock clients 0.4 to 0.85 s, a limp 5 to 10 s and healing 2 to 6 s, on two cores.
 On four, all of those now lie within about 0.3 s of the calm tail. This is what we learned on the way, and what we left open.
 
 ### The load machine is part of the measurement
@@ -289,3 +289,40 @@ Sixty nodes on one machine can be given a few thousand operations a second. Thes
 3. Is a failure's slowest request within 1.5 times the calm one?
 4. Does flat-out load on a thousand nodes fail live ones over, and does each serve 0.9 of what it does among 64?
 5. On nine machines that each stall now and then, does half an hour of surges and flat-out load still fail live nodes over?
+
+[The manual](../docs/fleet.md) has the answers. The hosts took far more of the machines' time than before, so we cannot say how much of each miss is new, except at a thousand nodes.
+
+### Sixty nodes on one machine
+
+They had four cores, folders in memory, and 1,000 operations a second with a surge to 4,000. An upgrade, five faults and the surge gave no error, three live nodes were failed over, and a record of 641,000 calls passed.
+
+| `storms --nodes 60` | Result |
+|---|---|
+| `stampede` | Passed. 3,016 streams flowed again within 0.83 s. |
+| `laggards` | **Failed** its limits of time on four cores: a stream request took 6.6 s, a write 6.1 s and a stream 28 s, and handovers ran at 67% of their speed. On eight cores they ran at 90%, but the drill had not ended after 25 minutes. Neither was traced. |
+| `churn` | **Timed out** while it waited for a healthy cluster's status, on four cores and on eight. Our guess is that its 16 MiB give some of sixty nodes no history file, which it waits for. |
+
+### Sixty machines
+
+- **Writes in doubt in a surge.** A link's least windows lapse only at 2,048 requests, so sixty gateway workers may have 123,000 at a slow node. We guessed that this was the cause, and tried 256 in alternate surges.
+  That served 3.0M and 4.1M a second with 69,000 and 15,000 in doubt, against 4.3M and 4.1M with 8,000 and 119,000. A machine was lost in the first. We saw no gain, and left it.
+- **A starved node keeps getting its roles back.** It looks well once it is idle, and its strikes are forgotten after 10 s. One was called slow eight times in four minutes. When a zone limped, some partitions fell to such a node, and waited 4 s.
+- **The recorder** now writes as it goes, and has `--drain`. Its seven consumers still read every change of their partitions, which on 18 partitions filled four cores.
+
+### A thousand nodes stop serving
+
+About ten seconds into the load every permit ended, and eight minutes later they had not come back. Each row is one run on the same machines.
+
+| Build | Result |
+|---|---|
+| b99857c4; 10074cfd | Stopped in the load; stopped while preloading |
+| 1b2439f8, which has no permits or encryption | 6.3M a second |
+| Handshakes get 8 s, and a node short of its permit asks each second, not ten times (ada02d5f) | Permits came and went, and it served about 0.13M |
+| Forwarders dial on demand (4b0625c0), twice | 4M until the controller changed, and then stopped; 4.2M to the end, through two changes |
+| Both | 3.7M and then less. All permits ended after a minute. |
+
+We first blamed the permits' own traffic, and lost a quarter of an hour by trying that before we took a profile. In one, 41% of the nodes' time went to handshakes, and three fifths of the dialling was the forwarders'.
+**A forwarder linked to every node as soon as it had one command,** so a wave of role changes asked for a million encrypted links. Above 16 nodes it now dials only those that it has requests for.
+
+That is not the whole cause, and the later runs also had a better seed, so its gain is not certain. Each stop followed a change of controller. Our guess is that an election among 101 voters then needs more new connections than starved machines can make within their timeouts, and that each failure is dialled again at once.
+A profile of that state is the next step. A node's courier still links to every node, which matters if direct clients publish on a cluster of this size.
