@@ -160,4 +160,5 @@ An entry tells of the code as it was then, so some name packages that have since
 - [figures-at-679f921](figures-at-679f921.md): All the measured figures of the first release
 - [figures-of-earlier-fleets](figures-of-earlier-fleets.md): Sixty machines and a thousand nodes before format level 4, and nine beside Valkey
 - [figures-up-to-1b2439f8](figures-up-to-1b2439f8.md): Those of the second and third, with the comparisons with Valkey
+- [figures-before-fe426946](figures-before-fe426946.md): Those taken on the way to the fourth
 - [cost-of-level-4](cost-of-level-4.md): What the redesigns of v0.4.0 cost the on-sale together

@@ -106,7 +106,7 @@ A restore takes 11 s in the nodes. A quarter of that is filling replicas and a s
 
 The benchmark now offers that, and takes its backups before the kill, whose healing had shared the disk with them. It also times three copies at once as a restore's limit. That is about half of three copies in turn, so the earlier ratio of two was too kind.
 
-e2c4a860 took turns with f92e1311, which has the four changes above. It also spreads the reads after a mark over a quarter of a second, in the hope of a lower p99. [Performance](../docs/performance.md#archives-and-backups) has the command. Pairs are without the archive and with it.
+e2c4a860 took turns with f92e1311, which has the four changes above. It also spreads the reads after a mark over a quarter of a second, in the hope of a lower p99. [Performance](figures-before-fe426946.md#archives-and-backups) has the command. Pairs are without the archive and with it.
 
 | | Offered, thousands a second | Age at p99, s | Write p99, ms | Flat out, thousands | Slowest write at a kill, ms | Backup, s: idle, under load, a copy | Restore, s: and three copies | Cores waited for the host, s |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|

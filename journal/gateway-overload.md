@@ -61,7 +61,7 @@ So the node's short turns cost the hot event about a fifth of its rate in an ove
 
 ## What it costs
 
-[The manual](../docs/performance.md#overload) has the results. A closed loop of 1,000 pipelines is served 18% less than at 1b2439f8. How much of that the lines and the shorter rounds cost was not measured: confirmed reads and encrypted peers came at the same time.
+[The page of figures](figures-before-fe426946.md#overload) has the results. A closed loop of 1,000 pipelines is served 18% less than at 1b2439f8. How much of that the lines and the shorter rounds cost was not measured: confirmed reads and encrypted peers came at the same time.
 
 That benchmark sends 16 commands at a time, and 1b2439f8 does not collapse under it. 1,000 connections that send single commands keep a core busy with system calls even at a third of that capacity.
 

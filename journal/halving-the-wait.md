@@ -85,7 +85,7 @@ We built four remedies into one program, each switched by a bit of the second in
 
 **The guess was wrong: it was the consumers.** Two of them reopen 1,536 streams on the same workers, and go to the front of the line. A profile had given that only 4 ms of each worker, and we had passed it over. Why it costs the slowest request more was not traced.
 The price is that the slowest stream takes 68 ms in place of 45 after a kill, and 117 in place of 103 after a freeze. Other delays were not tried.
-The trial delayed consumers after any epoch. What we kept does so only when a failure gives a node 32 or more at once. [In turn with 1b2439f8](../docs/performance.md#failover), that took a kill from 31 ms to 25, and a freeze from 98 to 67.
+The trial delayed consumers after any epoch. What we kept does so only when a failure gives a node 32 or more at once. [In turn with 1b2439f8](figures-before-fe426946.md#failover), that took a kill from 31 ms to 25, and a freeze from 98 to 67.
 
 | Other change | What it gains by itself |
 |---|---|

@@ -4,7 +4,7 @@ The aim was 1.5 times the on-sale that 1b2439f8 serves with each core, through a
 
 ## Where it stands
 
-[The manual](../docs/performance.md#throughput) has the figures of 819bade1, which include the gateway's own changes.
+[The page of figures](figures-before-fe426946.md#throughput) has the figures of 819bade1, which include the gateway's own changes.
 The gateway's path is at 1.07 of the release, which is within the noise, or 1.11 with pipelines. Direct clients cost 6 to 11% more than they did. That was not traced for writes, which call no roll.
 
 ## Where the time went

@@ -23,7 +23,7 @@ A window weighs a read by its expected reply, which would allow five pages in a 
 
 ## What each step gained
 
-Thousands a second, in single runs on four shared cores that also ran the load. They vary by a third, so the profile says more than the rate. [The manual](../docs/performance.md#overload) has the quiet figures.
+Thousands a second, in single runs on four shared cores that also ran the load. They vary by a third, so the profile says more than the rate. [The page of figures](figures-before-fe426946.md#overload) has the quiet figures.
 
 | Build | One gateway | Two | Copying in the gateway's profile |
 |---|--:|--:|--:|

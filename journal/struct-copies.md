@@ -44,7 +44,7 @@ One worker on each node, in place of two, took 7% less in all through a gateway.
 
 ## On a quiet machine
 
-[The manual](../docs/performance.md#throughput) has the table. One build varied there by up to a fifth, so it confirms none of the single gains. These are from the same sitting, in µs and then thousands a second.
+[The page of figures](figures-before-fe426946.md#throughput) has the table. One build varied there by up to a fifth, so it confirms none of the single gains. These are from the same sitting, in µs and then thousands a second.
 
 | Medians of three | 30% writes | All writes | 30%, pipelined | All, pipelined |
 |---|--:|--:|--:|--:|
