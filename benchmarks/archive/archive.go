@@ -17,7 +17,6 @@ import (
 	"example.com/baton/benchmarks/rig"
 	"example.com/baton/internal/cli/bench"
 	"example.com/baton/internal/cli/bench/load"
-	"example.com/baton/internal/cluster/admin"
 )
 
 var (
@@ -28,6 +27,8 @@ var (
 	gatewayCores = flags.Int("gateway-cores", 2, "how many it has")
 	store        = flags.String("store", "", "folder for the archive, as on another disk (default: beside the nodes)")
 	duration     = flags.Duration("duration", 15*time.Second, "of each steady load")
+	turns        = flags.String("turns", "", "compare only these figures, in turns on one cluster: a regular expression for p99, peak and kill")
+	archivers    = flags.StringArray("archiver", []string{""}, "with --turns, the program that archives, or '' for the nodes'; repeat it to compare versions")
 )
 
 // Command returns the benchmark.
@@ -43,18 +44,29 @@ func run(ctx context.Context, r *rig.Rig) error {
 	cfg := bench.Defaults()
 	cfg.Workload, cfg.Keys, cfg.Timeout = bench.Onsale{Mix: "full"}, r.Keys, 30*time.Second
 	fmt.Println(r)
+	try := func(s rig.System, archived bool, do func(*trial, context.Context) error) error {
+		return r.With(ctx, s.ThroughGateway(rig.Cores{First: *gatewayCPU, Count: *gatewayCores}), cfg, func(c rig.Cluster, b *bench.Bench) error {
+			t := &trial{Baton: c.(rig.Baton), bench: b, archived: archived, cells: []string{s.Name, fmt.Sprint(archived)}}
+			t.dir = filepath.Dir(t.Node(0).Dir)
+			t.archive = filepath.Join(cmp.Or(*store, t.dir), "archive-"+filepath.Base(t.dir))
+			defer os.RemoveAll(t.archive)
+			return do(t, ctx)
+		})
+	}
+	if *turns != "" {
+		for _, s := range r.Batons() {
+			if err := try(s, true, (*trial).takeTurns); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
 	rig.Header("System", "Archive", "Offered a second", "Write p99, ms", "Nodes' cores", "Age of the newest mark at p99, s", "Operations a second, flat out",
 		"Backup", "Slowest write at a kill, ms", "Restore")
 	for range *rounds {
 		for _, s := range r.Batons() {
 			for _, archived := range []bool{false, true} {
-				if err := r.With(ctx, s.ThroughGateway(rig.Cores{First: *gatewayCPU, Count: *gatewayCores}), cfg, func(c rig.Cluster, b *bench.Bench) error {
-					t := &trial{Baton: c.(rig.Baton), bench: b, archived: archived, cells: []string{s.Name, fmt.Sprint(archived)}}
-					t.dir = filepath.Dir(t.Node(0).Dir)
-					t.archive = filepath.Join(cmp.Or(*store, t.dir), "archive-"+filepath.Base(t.dir))
-					defer os.RemoveAll(t.archive)
-					return t.run(ctx)
-				}); err != nil {
+				if err := try(s, archived, (*trial).run); err != nil {
 					return err
 				}
 			}
@@ -76,13 +88,18 @@ func (t *trial) note(format string, args ...any) {
 	t.cells = append(t.cells, fmt.Sprintf(format, args...))
 }
 
+func (t *trial) findRate(ctx context.Context) error {
+	if *rate != 0 {
+		return nil
+	}
+	thousands, err := t.flatOut(ctx) // rig.Peak is far lower after one slow sync
+	*rate = 0.7 * 1000 * thousands
+	return err
+}
+
 func (t *trial) run(ctx context.Context) error {
-	if *rate == 0 {
-		peak, err := t.load(ctx, 0, *duration/2) // rig.Peak is far lower after one slow sync
-		if err != nil {
-			return err
-		}
-		*rate = 0.7 * peak.OpsPerSecond
+	if err := t.findRate(ctx); err != nil {
+		return err
 	}
 	t.note("%.0f", *rate)
 	if err := t.underLoad(ctx); err != nil {
@@ -97,15 +114,11 @@ func (t *trial) run(ctx context.Context) error {
 
 func (t *trial) underLoad(ctx context.Context) error {
 	if t.archived {
-		archiver := t.Command(ctx, "archive", t.archive)
-		archiver.Stderr = os.Stderr
-		if err := archiver.Start(); err != nil {
+		stop, err := t.startArchiver(ctx, "")
+		if err != nil {
 			return err
 		}
-		defer func() { _, _ = archiver.Process.Kill(), archiver.Wait() }()
-		if err := t.Wait(ctx, func(s *admin.Status) bool { return len(s.Archives) > 0 && s.Archives[0].Marked }); err != nil {
-			return err
-		}
+		defer stop()
 	}
 	var cores float64
 	var ages []float64

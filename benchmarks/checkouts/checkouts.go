@@ -23,7 +23,7 @@ import (
 var (
 	flags = pflag.NewFlagSet("checkouts", pflag.ContinueOnError)
 
-	pattern   = flags.String("cases", "", "regular expression for the cases: none, others, lone, hot, kill, freeze (default: all)")
+	pattern   = flags.String("cases", "", "regular expression for the cases: none, others, lone, hot, kill, freeze, causes (default: all)")
 	firstCore = flags.Int("gateway-core", 20, "the first of the gateway's cores")
 	workers   = flags.Int("gateway", 2, "the gateway's workers, each with a core")
 	rate      = flags.Float64("rate", 40_000, "operations a second of the on-sale, where that is not at its peak")
@@ -49,9 +49,8 @@ type scene struct {
 
 func scenes() []scene {
 	mix, full := bench.Onsale{Mix: "checkout"}, bench.Onsale{Mix: "full"}
-	steady := load.Shape{Rate: *rate, Connections: 1024, Pipeline: 1}
 	return []scene{
-		{name: "others", unit: "p99 of other reads or writes, ms", target: "1.1 or less", with: mix, without: full, Shape: steady, figure: othersP99},
+		{name: "others", unit: "p99 of other reads or writes, ms", target: "1.1 or less", with: mix, without: full, Shape: steady(1), figure: othersP99},
 		{
 			name: "lone", unit: "p50, ms", target: "3.5 or less", with: bench.Checkouts{Events: 16}, without: bench.KV{Family: "string", Writes: 100},
 			Shape: load.Shape{Connections: 1, Pipeline: 1}, figure: func(r *bench.Report) float64 { return max(r.Write.P50, r.Checkout.P50) },
@@ -60,9 +59,13 @@ func scenes() []scene {
 			name: "hot", unit: "thousands a second", target: "0.4 or more", with: bench.Checkouts{Events: 1}, without: bench.Checkouts{Events: 1, OneSlot: true},
 			Shape: load.Shape{Connections: 1000, Pipeline: 1}, figure: thousands,
 		},
-		{name: "kill", unit: "slowest request, ms", target: "1.25 or less", with: mix, without: full, Shape: steady, fault: kill, figure: slowest},
-		{name: "freeze", unit: "slowest request, ms", target: "1.25 or less", with: mix, without: full, Shape: steady, fault: freeze, figure: slowest},
+		{name: "kill", unit: "slowest request, ms", target: "1.25 or less", with: mix, without: full, Shape: steady(1), fault: kill, figure: slowest},
+		{name: "freeze", unit: "slowest request, ms", target: "1.25 or less", with: mix, without: full, Shape: steady(1), fault: freeze, figure: slowest},
 	}
+}
+
+func steady(pace float64) load.Shape {
+	return load.Shape{Rate: pace * *rate, Connections: 1024, Pipeline: 1}
 }
 
 func othersP99(r *bench.Report) float64 { return max(r.Read.P99, r.Write.P99) }
@@ -109,21 +112,26 @@ func run(ctx context.Context, r *rig.Rig) error {
 			return fmt.Errorf("%s: %w", s.name, err)
 		}
 	}
-	return nil
+	if !wanted.MatchString("causes") {
+		return nil
+	}
+	return r.Run(ctx, systems[0], func(c rig.Cluster) error { return findCauses(ctx, r, c.(rig.Baton)) })
 }
 
 // compareVersions gives the cost of an on-sale with no checkouts across partitions, at its peak. The second version lacks
 // them. Both run at once on the same cores, since a machine drifts by far more between two runs than they differ.
 func compareVersions(ctx context.Context, r *rig.Rig, systems []rig.System) error {
-	s := scene{name: "none", unit: "thousands for each second of processor time", target: "0.99 or more", Shape: load.Shape{Connections: 256, Pipeline: 16}, figure: thousands}
+	s := scene{name: "none", unit: "thousands for each second of processor time", target: "0.99 or more", Shape: load.Shape{Connections: 256, Pipeline: 16}}
 	var figures [2][]float64
 	cfg := config(r, bench.Onsale{Mix: "full"})
 	for round := range *rounds {
 		var both errgroup.Group
 		start := func(i int, c rig.Cluster, b *bench.Bench) {
 			both.Go(func() error {
-				figure, err := s.measureByCore(ctx, c.(rig.Baton), b)
-				figures[i] = append(figures[i], figure)
+				report, cores, err := s.measureWithCores(ctx, c.(rig.Baton), b)
+				if err == nil {
+					figures[i] = append(figures[i], thousands(report)/cores)
+				}
 				return err
 			})
 		}
@@ -143,8 +151,8 @@ func compareVersions(ctx context.Context, r *rig.Rig, systems []rig.System) erro
 	return nil
 }
 
-// measureByCore divides the figure by the cores that the nodes and the gateway kept busy.
-func (s *scene) measureByCore(ctx context.Context, c rig.Baton, b *bench.Bench) (float64, error) {
+// measureWithCores also returns how many cores the nodes and the gateway kept busy.
+func (s *scene) measureWithCores(ctx context.Context, c rig.Baton, b *bench.Bench) (*bench.Report, float64, error) {
 	pids := []int{c.Gateway().Pid()}
 	for _, n := range c.Processes() {
 		pids = append(pids, n.Pid())
@@ -157,9 +165,9 @@ func (s *scene) measureByCore(ctx context.Context, c rig.Baton, b *bench.Bench) 
 		}
 		return err
 	})
-	figure, err := s.measure(ctx, c, b, 0)
+	report, err := s.measure(ctx, c, b, 0)
 	err = errors.Join(err, watching.Wait())
-	return figure / cores, err
+	return report, cores, err
 }
 
 func config(r *rig.Rig, w bench.Workload) bench.Config {
@@ -168,35 +176,44 @@ func config(r *rig.Rig, w bench.Workload) bench.Config {
 	return cfg
 }
 
+func preloaded(ctx context.Context, r *rig.Rig, c rig.Baton, w bench.Workload) (*bench.Bench, error) {
+	cfg := config(r, w)
+	cfg.Target = load.Target{Addrs: c.Addrs(), Through: c.Gateway().Addr}
+	b, err := bench.Open(cfg)
+	if err != nil {
+		return nil, err
+	}
+	if err := b.Preload(ctx); err != nil {
+		b.Close()
+		return nil, err
+	}
+	return b, nil
+}
+
 func (s *scene) play(ctx context.Context, r *rig.Rig, c rig.Baton) (err error) {
 	var benches [2]*bench.Bench
 	for i, w := range []bench.Workload{s.with, s.without} {
-		cfg := config(r, w)
-		cfg.Target = load.Target{Addrs: c.Addrs(), Through: c.Gateway().Addr}
-		if benches[i], err = bench.Open(cfg); err != nil {
+		if benches[i], err = preloaded(ctx, r, c, w); err != nil {
 			return err
 		}
 		defer benches[i].Close()
-		if err := benches[i].Preload(ctx); err != nil {
-			return err
-		}
 	}
 	var figures [2][]float64
 	for turn := range 2 * *rounds {
-		figure, err := s.measure(ctx, c, benches[turn%2], turn)
+		report, err := s.measure(ctx, c, benches[turn%2], turn)
 		if err != nil {
 			return err
 		}
-		figures[turn%2] = append(figures[turn%2], figure)
+		figures[turn%2] = append(figures[turn%2], s.figure(report))
 	}
 	s.print(figures)
 	return errors.Join(rig.Audit(ctx, benches[0]), rig.Audit(ctx, benches[1]))
 }
 
-func (s *scene) measure(ctx context.Context, c rig.Baton, b *bench.Bench, turn int) (float64, error) {
+func (s *scene) measure(ctx context.Context, c rig.Baton, b *bench.Bench, turn int) (*bench.Report, error) {
 	nodes, controller, err := c.Actives(ctx)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	nodes = slices.DeleteFunc(nodes, func(n rig.Node) bool { return n == controller })
 	undo := func(context.Context) error { return nil }
@@ -212,18 +229,19 @@ func (s *scene) measure(ctx context.Context, c rig.Baton, b *bench.Bench, turn i
 	shape.Warmup, shape.Duration = warmup, *duration
 	report, err := b.Run(ctx, shape)
 	if err = errors.Join(err, striking.Wait(), undo(ctx), c.WaitSettled(ctx)); err != nil {
-		return 0, err
+		return nil, err
 	}
 	if len(report.Violations)+len(report.Errors) > 0 {
-		return 0, fmt.Errorf("errors %v and violations %v", report.Errors, report.Violations)
+		return nil, fmt.Errorf("errors %v and violations %v", report.Errors, report.Violations)
 	}
 	rig.Logf("%s, %s: %.0f a second; reads %+v; writes %+v; checkouts %+v", s.name, report.Workload, report.OpsPerSecond, report.Read, report.Write, report.Checkout)
-	return s.figure(report), nil
+	return report, nil
+}
+
+func cell(f []float64) string {
+	return fmt.Sprintf("%.2f (%.2f–%.2f)", rig.Median(f), slices.Min(f), slices.Max(f))
 }
 
 func (s *scene) print(figures [2][]float64) {
-	cell := func(f []float64) string {
-		return fmt.Sprintf("%.2f (%.2f–%.2f)", rig.Median(f), slices.Min(f), slices.Max(f))
-	}
 	rig.Row(s.name, s.unit, cell(figures[0]), cell(figures[1]), fmt.Sprintf("%.2f", rig.Median(figures[0])/rig.Median(figures[1])), s.target)
 }

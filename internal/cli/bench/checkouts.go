@@ -15,6 +15,16 @@ const (
 const purchaseScript = `if redis.call('EXISTS', KEYS[1]) == 0 or redis.call('HEXISTS', KEYS[2], ARGV[3]) == 0 then return -1 end
 return redis.call('HSET', KEYS[1], 'items', ARGV[1], 'rev', ARGV[2]) + redis.call('HSET', KEYS[2], ARGV[3], ARGV[4])`
 
+// Carts says which ones the on-sale's purchases change. All but the first are controls.
+type Carts int
+
+// The choices of carts.
+const (
+	ShoppersCarts    Carts = iota
+	IdleCarts              // which no other request needs
+	CartsBesideSeats       // idle too, and in the slot of the only event
+)
+
 // Checkouts is purchases alone.
 type Checkouts struct {
 	Events int
@@ -35,9 +45,13 @@ func (w Checkouts) build(b *Bench) ([]step, error) {
 	}
 	carts := numbered("cart:{"+b.tag(), "}")
 	if w.OneSlot {
-		carts = numbered("cart:{"+b.tag()+"00000000}:", "")
+		carts = b.besideFirstEvent("cart")
 	}
 	return []step{{100, b.purchase(w.Events, !w.OneSlot), b.addCartsNamed(b.Keys, carts), uniform(b.Keys)}}, nil
+}
+
+func (b *Bench) besideFirstEvent(prefix string) naming {
+	return numbered(prefix+":{"+b.tag()+"00000000}:", "")
 }
 
 // purchase is for a space of carts. The first events are the most wanted.

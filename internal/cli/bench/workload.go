@@ -30,7 +30,8 @@ type Onsale struct {
 	// Mix is "basic" for strings, hashes and SET NX alone, or "full". "hot" gives a fifth of the
 	// full mix's load to one event under one hash tag, and "sections" to one event under 64.
 	// "checkout" gives a twentieth to checkouts across partitions.
-	Mix string
+	Mix   string
+	Carts Carts // of the checkout mix
 }
 
 const seatsPerSection = 100
@@ -68,7 +69,14 @@ func (w Onsale) build(b *Bench) ([]step, error) {
 		return append(makeRoom(steps, hotPercent), b.sectionedEvent()...), nil
 	}
 	events := b.Keys/10/seatsPerEvent + 1
-	return append(makeRoom(steps, purchasePercent), step{purchasePercent, b.purchase(events, true), carts, uniform(b.shoppers)}), nil
+	switch w.Carts {
+	case ShoppersCarts:
+	case IdleCarts:
+		carts = b.addCartsNamed(b.shoppers, numbered("idle:{"+b.tag(), "}"))
+	case CartsBesideSeats:
+		events, carts = 1, b.addCartsNamed(b.shoppers, b.besideFirstEvent("idle"))
+	}
+	return append(makeRoom(steps, purchasePercent), step{purchasePercent, b.purchase(events, w.Carts != CartsBesideSeats), carts, uniform(b.shoppers)}), nil
 }
 
 func makeRoom(steps []step, percent float64) []step {
