@@ -57,6 +57,7 @@ type result struct {
 	MicrosPerOp float64 `json:"processor_us_per_op,omitempty"`
 	ReadP50     float64 `json:"read_p50_ms,omitempty"`
 
+	Stages   *stages  `json:"stages,omitempty"`
 	Timeline []string `json:"timeline"`
 	// Steps has the slowest request that was due in each 10 ms, from a second before the fault.
 	Steps []float64 `json:"slowest_ms_by_10ms"`
@@ -98,7 +99,7 @@ func (t *trial) judge() (*result, error) {
 	if t.fault != nil && (told || t.lackedCopies) {
 		r.TwoCopies = time.Duration(t.healthy - t.struck).Seconds()
 	}
-	r.Timeline = t.timeline(log, phases)
+	r.Stages, r.Timeline = t.stages(log), t.timeline(log, phases)
 	return r, nil
 }
 
@@ -172,6 +173,7 @@ func printSummary(r *rig.Rig, all []*series) {
 			}
 		}
 	}
+	printStages(all)
 	fmt.Println()
 	rig.Header("System", "Nodes", "Peak", "Offered", "Processor µs an operation", "Read p50", "Idle, % of a core a node")
 	for _, s := range all {

@@ -13,6 +13,7 @@ type Entry struct {
 	Level, Msg       string
 	Partition, Epoch int
 	Took             time.Duration
+	Fill, Grow       int // how many partitions a change of roles gives a pending copy, and admits one to
 	// Down and Shunned list, with commas, the nodes that a change of roles fails over.
 	Down    string
 	Shunned string `json:"slow_or_cut_off"`
