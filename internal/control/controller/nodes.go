@@ -139,7 +139,7 @@ func (d *draft) judge(n partmap.Node) partmap.Node {
 		}
 		d.Log.Info("node is up", "peer", n.Name, "restarted", restarted)
 		if s.returnedAt = d.now; restarted {
-			s.returnedAt, s.keptOut, s.slow = 0, penalty{}, admin.KeepsUp
+			s.returnedAt, s.keptOut, s.relapses, s.slow = 0, penalty{}, relapses{}, admin.KeepsUp
 			n.Slow, s.bootedAt = admin.KeepsUp, d.now
 		}
 		name := n.Name

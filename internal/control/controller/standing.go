@@ -27,6 +27,7 @@ type Laggard struct {
 // without it. If it stays slow for Timing.RebuildAfter, spares stand in for it.
 type standing struct {
 	shunned, keptOut penalty
+	relapses         relapses
 	slow             admin.Slowness // as the reports have it now
 	slowSince        host.Instant   // 0 unless the map says that it is slow
 	flapsSince       host.Instant   // when it began to fail again and again; 0 once it has stayed up
@@ -84,7 +85,7 @@ func (d *draft) findSlow() {
 			}
 		}
 	}
-	if slow > max(1, len(d.m.Nodes)/3) && !d.oneZoneIsSlow() {
+	if slow > d.mostSlow() && !d.oneZoneIsSlow() {
 		for id := range witnesses {
 			d.state(id).slow = admin.KeepsUp
 		}
@@ -92,6 +93,8 @@ func (d *draft) findSlow() {
 	d.findStarved()
 	d.resignIfSlow()
 }
+
+func (d *draft) mostSlow() int { return max(1, len(d.m.Nodes)/3) }
 
 // findStarved counts a node whose disk has lost its reserve as slow, if most nodes can take writes that it cannot.
 // Otherwise moving its roles would cost copies, and let nothing more through.
@@ -157,6 +160,9 @@ func (d *draft) resignIfSlow() {
 
 // judgeStanding brings a node's penalties up to date, and what the map says of them.
 func (d *draft) judgeStanding(n *partmap.Node, s *nodeState) {
+	if s.slow != admin.KeepsUp && s.slow != admin.FullDisk && d.now >= s.keptOut.until {
+		d.noteRelapse(n, s)
+	}
 	if s.slow != admin.KeepsUp || n.Slow != admin.KeepsUp && s.keptOut.until == 0 { // or an earlier controller found it so
 		d.keepOut(s)
 	}
@@ -222,7 +228,7 @@ func (d *draft) keepOut(s *nodeState) {
 	if d.now >= s.keptOut.until {
 		d.strike(&s.keptOut)
 	}
-	s.keptOut.until = d.now.Add(max(d.Timing.Shun[s.keptOut.strikes], d.Timing.Report))
+	s.keptOut.until = max(d.now.Add(max(d.Timing.Shun[s.keptOut.strikes], d.Timing.Report)), s.relapses.until)
 }
 
 // shun holds back a node that is up, but has just lost a role.

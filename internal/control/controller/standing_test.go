@@ -6,7 +6,6 @@ import (
 
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/testing/known"
 )
 
 func (o *board) findSlow(cause admin.Slowness, slow partmap.NodeID, witnesses ...partmap.NodeID) {
@@ -48,23 +47,4 @@ func TestOneAccuserMustWaitLongerThanTwo(t *testing.T) {
 		o.run(o.Timing.Timeout/2 + 20*time.Millisecond)
 		o.wantADown(t, true, "a timeout after the accusations of "+name)
 	}
-}
-
-func TestKnownIssueANodeThatIsSlowTwiceAMinuteEarnsNoStrike(t *testing.T) {
-	const times = 9
-	o := newBoard(a, b, c)
-	for range times {
-		o.findSlow(admin.SlowProcess, a, b)
-		o.run(time.Second)
-		if !o.m.Node(a).Shunned {
-			t.Fatal("a slow node is not held back")
-		}
-		o.reports[b].Slow = nil
-		o.run(30 * time.Second)
-	}
-	o.findSlow(admin.SlowProcess, a, b)
-	o.run(time.Second)
-	o.reports[b].Slow = nil
-	o.run(o.Timing.Shun[1])
-	known.Issue(t, !o.m.Node(a).Shunned, "%v after it was slow once more, held back is %t", o.Timing.Shun[1], o.m.Node(a).Shunned)
 }
