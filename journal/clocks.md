@@ -34,7 +34,7 @@ So two clocks that differ now start nothing while the map shows a third node up.
 - Clocks that are set forward while all nodes are stopped look just like a long stop, and keys expire accordingly.
 - If they are set back while all are stopped, the length of the stop is lost. Lifetimes resume from the [last saved time](saved-time.md), so keys live longer and never shorter.
   For both, a stop of any length, with the clocks set so that they show the same afterwards, leaves the same files and readings. That holds where the machines stop.
-  If only the programs stop, the kernel's time since boot has measured it, but nodes do not save that.
+  If only the programs stop, the kernel's time since boot has [measured it](saved-time.md#a-machine-that-stays-up).
   A second reader checked the argument, and found no other gap.
 - A deadline does not remember whether it was given as a date. One that was set before the correction keeps the life that it had left. Following the date instead would need a flag on every key and a second queue of deadlines.
 - A change that was made while the clocks were wrong keeps its wrong time and deadline in streams. A later snapshot gives the same deadline by the corrected time.

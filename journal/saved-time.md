@@ -50,11 +50,20 @@ With one copy and a minute at rates 4.8% apart, a restart took 1.9 s off a key's
 A node saves what each stopwatch showed, and each other node says what they show now. The difference is that node's measure of the stop, with no steady clock in it. The median counts, so one wall clock that was set changes nothing.
 It costs one small message each way a second, for each node. The same runs now stay within 20 ms early and 250 ms late, also with the node's wall clock set by an hour either way.
 
+## A machine that stays up
+
+The proof that nothing can measure a stop assumed that the machines stop too. But an operator who corrects the clocks is likely to stop only the programs. Setting them forward by a minute then took a minute off every hold.
+
+A save now has the kernel's time since boot, with the boot's id and the offsets of the process's time namespace. If those are the same at the next start, the difference is the stop. Without the offsets, a new container's shifted clock would pass for a long stop.
+In the simulator, steps of a minute, 0.9 s either way and an hour back now change a life no more than a failover does, on one node or three. All 24 runs failed before.
+
+The price is a virtual machine that is paused with its clock stopped while the programs are stopped. Its wall clock used to count that pause, and now keys live longer by it, as they do if the programs run. The two cases look the same, and this answer ends no hold early.
+
 ## What cannot be known
 
 Each proof gives two runs that every node sees alike, and in which the right answers differ. The server takes the answer that ends no hold early, except that it believes clocks that were all set forward during a stop. Otherwise no stop could count.
 
-- **A stop during which all wall clocks were set.** [That entry](clocks.md#what-cannot-be-known) has the two directions.
+- **A stop during which all machines restarted, and their wall clocks were set.** [That entry](clocks.md#what-cannot-be-known) has the two directions.
 - **A pause that stops every clock.** In run A all machines pause for a minute, and their wall clocks are put right as they wake. In run B nothing pauses, and all wall clocks are set forward by a minute at that moment.
   Every reading and message is the same. A hold with 30 s left must be gone in A, and must stay in B.
 - **Drift that nobody saw.** A node with a partition's only copy is cut off, gives a key 60 s, and at once stops. In run A the cut lasted 7 s, its clock gained 0.3 s, and the stop lasted 5 s. In run B the cut lasted 7.3 s, its clock was right, the stop lasted 4.7 s, and its wall clock was set forward by 0.3 s meanwhile.

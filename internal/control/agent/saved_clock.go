@@ -11,10 +11,10 @@ import (
 	"example.com/baton/internal/storage/clockfile"
 )
 
-// While all nodes are stopped only their wall clocks run. So each node saves its steady clock beside its wall clock,
+// While all nodes are stopped only their machines' clocks run. So each node saves its steady clock beside those,
 // with what it knows of the other nodes' steady clocks. Its next run takes two things from that:
 //
-//   - Where the steady clock starts, if no peer has it running: at the saved time plus what the wall clock has counted
+//   - Where the steady clock starts, if no peer has it running: at the saved time plus what the machine has counted
 //     since, and never before the saved time. The nodes compare their answers, and take the median.
 //   - What the clocks of earlier actives would show now. A partition goes on from its last active's time after a stop of
 //     all its members, just as after a failover. The length of the stop is in stopwatch.go.
@@ -42,10 +42,14 @@ func (a *Agent) lastRun(now host.Instant) *lastRun {
 	return &lastRun{ClockMs: a.Times.ClockMs, SkewMs: a.Times.SkewMs, UpMs: now.Sub(a.Since).Milliseconds()}
 }
 
-// resumedAheadMs is how far the steady clock was ahead of the wall clock in the node's last run.
+// resumedAheadMs is how far the steady clock was ahead of the wall clock in the node's last run. If the machine has
+// stayed up, that is corrected for any setting of the wall clock since.
 func (a *Agent) resumedAheadMs() int64 {
 	switch {
 	case a.Times != nil:
+		if ms, stayedUp := a.host.Uptime().Since(a.Times.Uptime); stayedUp {
+			return a.Times.ClockMs + ms - a.host.Wall().UnixMilli()
+		}
 		return a.Times.ClockMs - a.Times.WallMs
 	case a.AheadMs != nil:
 		return *a.AheadMs
@@ -142,6 +146,7 @@ func keptTime(last, t *clockfile.Times) bool {
 
 func (a *Agent) readTimes(wallMs int64, now host.Instant) *clockfile.Times {
 	t := &clockfile.Times{WallMs: wallMs, ClockMs: a.Clock.NowMs(now), SkewMs: a.view().SkewMs, Stopwatches: a.showStopwatches(now)}
+	t.Uptime = a.host.Uptime() // read last, so that a delay can only make the stop seem shorter
 	add := func(of partmap.Member, s partition.Span) {
 		t.Clocks = append(t.Clocks, clockfile.Clock{Node: uint32(of.Node), Boot: uint64(of.Boot), AheadMs: s.FromMs - t.ClockMs, TripMs: s.ToMs - s.FromMs})
 	}

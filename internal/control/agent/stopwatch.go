@@ -2,7 +2,8 @@ package agent
 
 // How long a node was stopped.
 //
-// Its wall clock says, unless that was set meanwhile. The others' steady clocks cannot settle this, since drift can have
+// Its machine's uptime says, or after a reboot its wall clock, unless that was set meanwhile.
+// The others' steady clocks cannot settle this, since drift can have
 // put its own any distance from them. But any run of any node serves as a stopwatch: if two nodes have both read its
 // Instants, one can tell the other how far they have come since. That goes on after the run has ended, by the clocks of
 // those who read it.
@@ -139,14 +140,14 @@ func (a *Agent) answerStopwatchCall(p *contact) {
 }
 
 // showStopwatches returns all that the node knows of. Until its clock is set, those are its last run's, moved on by its
-// wall clock.
+// machine's count.
 func (a *Agent) showStopwatches(now host.Instant) (shown []clockfile.Stopwatch) {
 	if a.Clock.NowMs(now) != 0 {
 		for _, w := range a.watches {
 			shown = append(shown, w.shows(now))
 		}
 	} else if a.Times != nil {
-		stoppedMs := a.stoppedByWallMs()
+		stoppedMs := a.sinceSaveMs()
 		for _, w := range a.Times.Stopwatches {
 			w.Ms, w.AgeMs = w.Ms+stoppedMs, w.AgeMs+stoppedMs
 			shown = append(shown, w)
@@ -155,8 +156,12 @@ func (a *Agent) showStopwatches(now host.Instant) (shown []clockfile.Stopwatch) 
 	return shown
 }
 
-// stoppedByWallMs is what the wall clock has counted since the last save, less any step forward that the map knows of.
-func (a *Agent) stoppedByWallMs() int64 {
+// sinceSaveMs is what the machine has counted since the last save. If it has been restarted, that is its wall clock's
+// count, less any step forward that the map knows of.
+func (a *Agent) sinceSaveMs() int64 {
+	if ms, stayedUp := a.host.Uptime().Since(a.Times.Uptime); stayedUp {
+		return ms
+	}
 	return a.host.Wall().UnixMilli() - a.Times.WallMs + min(a.view().SkewMs-a.Times.SkewMs, 0)
 }
 
@@ -180,11 +185,11 @@ func timeBetween(earlier, later []clockfile.Stopwatch) (best partition.Span, kno
 }
 
 // lastRunsClock returns the offset of the last run's steady clock, if it had run on. Each of some nodes has a vote, which
-// is for the wall clock's count as far as that node's stopwatches allow. If none of them has a stopwatch in common with
+// is for this machine's count as far as that node's stopwatches allow. If none of them has a stopwatch in common with
 // this one, the count is believed as far as the offset from which this run starts.
 func (a *Agent) lastRunsClock(start time.Duration, from []partmap.NodeID, now host.Instant) time.Duration {
 	t := a.Times
-	byWall, passed := offsetOf(t.ClockMs+a.stoppedByWallMs(), now), offsetOf(t.ClockMs, a.Since)
+	byMachine, passed := offsetOf(t.ClockMs+a.sinceSaveMs(), now), offsetOf(t.ClockMs, a.Since)
 	var votes []time.Duration
 	for _, id := range from {
 		if id == a.self.Node {
@@ -192,14 +197,14 @@ func (a *Agent) lastRunsClock(start time.Duration, from []partmap.NodeID, now ho
 		}
 		p := a.peers[id]
 		if s, known := timeBetween(t.Stopwatches, p.stopwatches); known {
-			votes = append(votes, min(max(byWall, offsetOf(t.ClockMs+s.FromMs, p.lastAt)), offsetOf(t.ClockMs+s.ToMs, p.lastAt)+p.lastTrip))
+			votes = append(votes, min(max(byMachine, offsetOf(t.ClockMs+s.FromMs, p.lastAt)), offsetOf(t.ClockMs+s.ToMs, p.lastAt)+p.lastTrip))
 		}
 	}
 	if len(votes) == 0 {
-		return max(min(byWall, start), passed)
+		return max(min(byMachine, start), passed)
 	}
 	if slices.Contains(from, a.self.Node) {
-		votes = append(votes, byWall)
+		votes = append(votes, byMachine)
 	}
 	return max(medianAfter(votes, passed, a.Timing.ClockStep), passed)
 }

@@ -25,6 +25,17 @@ func (t Instant) Add(d time.Duration) Instant { return t + Instant(d) }
 // Sub returns the time from u to t.
 func (t Instant) Sub(u Instant) time.Duration { return time.Duration(t - u) }
 
+// Uptime is a reading of a machine's clock that another process can compare with its own.
+type Uptime struct {
+	Origin string // names the start of the machine, from which it counts; empty if that is not known
+	Ms     int64
+}
+
+// Since returns the time from an earlier reading, if the two count from the same origin.
+func (u Uptime) Since(earlier Uptime) (ms int64, known bool) {
+	return u.Ms - earlier.Ms, u.Origin != "" && u.Origin == earlier.Origin && u.Ms >= earlier.Ms
+}
+
 // Forever waits without limit, like any negative timeout.
 const Forever time.Duration = -1
 
@@ -33,6 +44,8 @@ type Host interface {
 	Now() Instant
 	// Wall is the time of day, which may jump.
 	Wall() time.Time
+	// Uptime is the machine's own clock, which runs on between processes.
+	Uptime() Uptime
 	// Random returns bits that an outsider cannot predict.
 	Random() uint64
 	// Go runs f on a new thread.

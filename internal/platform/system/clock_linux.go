@@ -1,6 +1,9 @@
 package system
 
 import (
+	"os"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +29,17 @@ type clockAnchor struct {
 const clockSlip = 100 * time.Microsecond
 
 var systemClock = clock{origin: time.Now()}
+
+// clockOrigin names the kernel's run, and the offsets that a time namespace adds to its clocks. A kernel without such
+// namespaces has no file of them.
+var clockOrigin = sync.OnceValue(func() string {
+	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return ""
+	}
+	offsets, _ := os.ReadFile("/proc/self/timens_offsets")
+	return strings.Join(strings.Fields(string(id)+string(offsets)), " ")
+})
 
 func now() host.Instant {
 	t := time.Now()

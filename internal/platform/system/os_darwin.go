@@ -2,6 +2,7 @@ package system
 
 import (
 	"errors"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -16,6 +17,12 @@ func now() host.Instant {
 	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &t) // unlike Linux's, it counts sleep
 	return host.Instant(t.Nano())
 }
+
+// clockOrigin names the kernel's run.
+var clockOrigin = sync.OnceValue(func() string {
+	id, _ := unix.Sysctl("kern.bootsessionuuid")
+	return id
+})
 
 func withErrno(n int, err error) (int, unix.Errno) {
 	errno, _ := errors.AsType[unix.Errno](err)

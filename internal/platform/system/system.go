@@ -52,6 +52,11 @@ func (*Host) Wall() time.Time {
 	return time.Now().Round(0)
 }
 
+// Uptime implements host.Host.
+func (*Host) Uptime() host.Uptime {
+	return host.Uptime{Origin: clockOrigin(), Ms: time.Duration(now()).Milliseconds()}
+}
+
 // Random implements host.Host.
 func (*Host) Random() uint64 {
 	var b [8]byte

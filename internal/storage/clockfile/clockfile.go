@@ -25,6 +25,7 @@ type Times struct {
 	Serial          uint64 // counts the saves
 	WallMs, ClockMs int64  // the node's wall clock and steady clock
 	SkewMs          int64  // in its map
+	Uptime          host.Uptime
 	Clocks          []Clock
 	Stopwatches     []Stopwatch // by boot
 }

@@ -1,6 +1,7 @@
 package simhost
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -21,6 +22,7 @@ type Machine struct {
 	disk    *Disk
 	process *Process // nil if none runs
 	off     bool
+	cuts    int // of its power
 
 	// The clock read clockAt at the true time clockSince, and has run at rate since.
 	clockAt, clockSince time.Duration
@@ -78,6 +80,7 @@ func (m *Machine) Boot() *Process {
 // of it, and the disk keeps only a random part of what was not synced.
 func (m *Machine) PowerCut() {
 	m.off = true
+	m.cuts++
 	m.disk.losePower()
 	if m.process != nil {
 		m.process.end((*endpoint).vanish)
@@ -203,6 +206,12 @@ func (p *Process) trueTime(t host.Instant) time.Duration {
 
 // Wall implements host.Host.
 func (p *Process) Wall() time.Time { return origin.Add(p.machine.clock()).Add(p.machine.wallOffset) }
+
+// Uptime implements host.Host.
+func (p *Process) Uptime() host.Uptime {
+	m := p.machine
+	return host.Uptime{Origin: fmt.Sprint(m.name, " ", m.cuts), Ms: m.clock().Milliseconds()}
+}
 
 // Random implements host.Host.
 func (p *Process) Random() uint64 { return p.random.Uint64() }

@@ -27,6 +27,19 @@ func (c *cluster) stopAllFor(stop time.Duration, meanwhile func()) {
 	c.expect(c.settle())
 }
 
+func onALoneNode(t *testing.T, r *run, plot func(*cluster)) {
+	shape := shape{Init: admin.Init{Nodes: 1, Partitions: 1, Copies: 1, MinCopies: 1}, node: newShape(r).node, zones: 1}
+	err := runCluster(r, shape, func(c *cluster) error {
+		c.held = true
+		c.expect(c.settle())
+		plot(c)
+		return nil
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
 func TestARestartOfAllKeepsLifetimesHoweverFarClocksHaveDrifted(t *testing.T) {
 	for _, rates := range [][2]float64{{0.976, 1.024}, {1.024, 0.976}} {
 		underSeeds(t, fmt.Sprint(rates), 3, func(t *testing.T, r *run) {
@@ -39,6 +52,24 @@ func TestARestartOfAllKeepsLifetimesHoweverFarClocksHaveDrifted(t *testing.T) {
 				t.Error(err)
 			}
 		})
+	}
+}
+
+// The machines stay up, so their kernels have measured the stop. The second restart has only the wall clocks and the skew.
+func TestClocksSetWhileOnlyTheProgramsAreStoppedChangeNoLife(t *testing.T) {
+	for _, by := range []time.Duration{time.Minute, 900 * ms, -900 * ms, -time.Hour} {
+		plot := func(c *cluster) {
+			c.keepsLife(func() {
+				c.crash("fault: kill of all", false, c.inService()...)
+				c.setClocks(by)
+				c.expect(c.pass(3 * time.Second))
+				c.heal()
+				c.expect(c.settle())
+			})
+			c.keepsLife(func() { c.restartWithClocks(0) })
+		}
+		underSeeds(t, fmt.Sprint("three nodes, ", by), 3, func(t *testing.T, r *run) { onThree(t, r, plot) })
+		underSeeds(t, fmt.Sprint("one node, ", by), 3, func(t *testing.T, r *run) { onALoneNode(t, r, plot) })
 	}
 }
 
@@ -71,18 +102,7 @@ func TestClocksSetBackJustBeforeAStopLengthenNoLife(t *testing.T) {
 		})
 	}
 	underSeeds(t, "three nodes", 3, func(t *testing.T, r *run) { onThree(t, r, plot) })
-	underSeeds(t, "one node", 3, func(t *testing.T, r *run) {
-		shape := shape{Init: admin.Init{Nodes: 1, Partitions: 1, Copies: 1, MinCopies: 1}, node: newShape(r).node, zones: 1}
-		err := runCluster(r, shape, func(c *cluster) error {
-			c.held = true
-			c.expect(c.settle())
-			plot(c)
-			return nil
-		})
-		if err != nil {
-			t.Error(err)
-		}
-	})
+	underSeeds(t, "one node", 3, func(t *testing.T, r *run) { onALoneNode(t, r, plot) })
 }
 
 func TestOneClockThatIsSetDuringAStopChangesNoLife(t *testing.T) {

@@ -70,15 +70,9 @@ func TestKnownIssueDriftThatNoNodeHasSeenIsLostAtARestart(t *testing.T) {
 	}
 }
 
-// The machines stay up, so their kernels have measured the stop.
-func TestKnownIssueClocksSetForwardWhileAllNodesAreStoppedShortenLives(t *testing.T) {
+func TestKnownIssueClocksSetForwardWhileAllMachinesAreOffShortenLives(t *testing.T) {
 	onThree(t, newRun(1, nil), func(c *cluster) {
-		lost := c.lifeLostIn(func() {
-			c.crash("fault: kill of all", false, c.inService()...)
-			c.setClocks(time.Minute)
-			c.heal()
-			c.expect(c.settle())
-		})
+		lost := c.lifeLostIn(func() { c.restartWithClocks(time.Minute) })
 		if lost > time.Minute {
 			c.violate("clocks that were set by a minute took %v off a key's life", lost)
 		}
