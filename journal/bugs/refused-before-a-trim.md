@@ -21,3 +21,20 @@ Now the gateway takes a write's number back whenever every sending of it has bee
 **Cost.** Scripts that may write wait too, even if they would only have deleted. A trim that takes over 4 s gives `UNAVAILABLE`. Heartbeats carry two more limits.
 
 **A later find.** If the checkpoint thread was the first to find the disk full, the trim began only when its own thread next woke, up to a second later, which used up a gateway's wait. That thread is now woken at once. With `-tags invariants`, `TestWritesWaitForATrim` failed on 17 of 40 seeds before, and on none after.
+
+## A refusal that lasted one tick
+
+**Found by** `TestFullDisk` in CI: a write got `OOM`, and the status never named the disk. Sampling the keeper's figures every 200 µs showed the refusal come and go in 29 of 90 runs. In 3 of them a tick passed it on to a client.
+
+**Causes.** The choice between waiting and refusing went by one moment's figures, and those change one at a time.
+
+- The history's size fell as soon as a segment was removed, but the free space rose only at the next measurement, 1 to 5 ms later.
+- Writes get in until a tick stops them, and may add the history that gives a trim its cause.
+
+**Fix.** Writes are refused only once the disk has seemed full for good for 300 ms. Until then they wait, so the figures come to rest. The refusal then held in 150 of 150 runs.
+
+A flag around the removal would have cured only the first cause. Leaving the choice to the end of the trimming thread's pass would have made writes wait behind any long snapshot.
+
+**Test.** `TestNoWriteIsRefusedAtAnyMomentBeforeATrimMakesRoom`.
+
+**Cost.** The first `OOM` comes 300 ms later, and so does the first after each trim.

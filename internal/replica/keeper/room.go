@@ -29,6 +29,8 @@ const (
 	probeInterval = 5 * time.Second
 	// starveTime is how long the reserve must have been gone. Disks that fill together should not seem to be one alone.
 	starveTime = 2 * time.Second
+	// settleTime is enough for every active to hear that writes must wait, by a heartbeat and then a tick.
+	settleTime = 300 * time.Millisecond
 )
 
 var errReserved = errors.New("the rest of the disk is kept for the snapshots that a trim needs")
@@ -46,8 +48,9 @@ type room struct {
 	noSnapshots   atomic.Bool  // one did not fit, so their room is gone already
 	// quota is about the most that the snapshots, the history and the spare file can take, or 0 if no such limit has shown itself.
 	// A file system does not count a quota, or a lack of inodes, in its free space.
-	quota   atomic.Int64
-	starved atomic.Bool
+	quota    atomic.Int64
+	starved  atomic.Bool
+	refuseAt atomic.Pointer[host.Instant] // nil unless the disk seems full for good
 
 	// These are the checkpoint thread's.
 	probeAt  host.Instant
@@ -56,14 +59,16 @@ type room struct {
 
 // Full says whether the disk or the history has no room for more data.
 func (k *Keeper) Full() admit.Shortage {
-	switch full, size := k.diskIsFull(), k.Journal.Size(); {
+	full := k.diskIsFull()
+	staysFull := k.settle(full && !k.mayTrim() && !k.readersFillDisk())
+	switch size := k.Journal.Size(); {
 	case full && k.Journal.Used() > size*3/4:
 		return admit.CommitsOnly
-	case full && k.Journal.Used() > size/2 && k.mayTrim():
+	case full && k.Journal.Used() > size/2 && !staysFull:
 		return admit.DeletesUntilTrim
 	case full && k.Journal.Used() > size/2:
 		return admit.DeletesOnly
-	case full && !k.mayTrim() && !k.readersFillDisk():
+	case staysFull:
 		return admit.Disk
 	case k.unread.Load():
 		return admit.History
@@ -71,6 +76,22 @@ func (k *Keeper) Full() admit.Shortage {
 		return admit.AwaitsTrim
 	}
 	return admit.None
+}
+
+// settle notes whether the disk seems full for good, and reports whether it has for settleTime. No one moment's figures
+// can tell: the room of a trimmed segment is counted a little later, and writes that still get in may give a trim its cause.
+func (k *Keeper) settle(seemsFull bool) bool {
+	if !seemsFull {
+		k.refuseAt.Store(nil)
+		return false
+	}
+	now := k.Host.Now()
+	if at := k.refuseAt.Load(); at != nil {
+		return now >= *at
+	}
+	at := now.Add(settleTime)
+	k.refuseAt.Store(&at)
+	return false
 }
 
 func (k *Keeper) diskIsFull() bool {

@@ -121,8 +121,50 @@ func TestWritesWaitForATrimThatCanMakeRoom(t *testing.T) {
 		leave(k.Journal.Size() / 2)
 		k.trim(k.takeSnapshots())
 	}
-	if leave(k.Journal.Size() / 2); k.Full() != admit.Disk {
+	if leave(k.Journal.Size() / 2); k.Full() != admit.AwaitsTrim {
+		t.Errorf("while writes may still get in the limit is %d", k.Full())
+	}
+	if k.Host.Sleep(settleTime); k.Full() != admit.Disk {
 		t.Errorf("with nothing left to trim the limit is %d", k.Full())
+	}
+}
+
+// In both cases one segment's room is all that the disk lacks.
+func TestNoWriteIsRefusedAtAnyMomentBeforeATrimMakesRoom(t *testing.T) {
+	for name, lateWrites := range map[string]bool{"its room is counted late": false, "the last writes give it its cause": true} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1)
+			defer r.close()
+			r.boot(false)
+			k, a, disk := r.keeper, r.actives[0], r.machine.Disk()
+			addSegment := func(records int) {
+				a.writeSaved(k, records)
+				check(k.checkpoint())
+				check(k.Snapshot(k.Copies.Get(0)))
+			}
+			addSegment(200)
+			addSegment(200)
+			if k.HistoryBudget = k.Shelf.Bytes(); !lateWrites {
+				addSegment(1)
+			}
+			k.measureSnapshots()
+			disk.Capacity, disk.RemoveLatency = disk.Used()+k.unsnapshotted.Load()+k.Journal.Size()-1, longestRest
+			k.measure()
+			k.limits(0)
+
+			worst := k.Full()
+			k.Host.Go(func() {
+				for ; ; k.Host.Sleep(time.Millisecond) {
+					worst = max(worst, k.Full())
+				}
+			})
+			if lateWrites {
+				addSegment(1)
+			}
+			if k.trim(0); worst != admit.AwaitsTrim || k.Full() != admit.None {
+				t.Errorf("the limit was %d at worst, and is %d now", worst, k.Full())
+			}
+		})
 	}
 }
 
