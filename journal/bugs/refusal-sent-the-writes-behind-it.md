@@ -9,7 +9,7 @@ So the rest were numbered and sent, and then refused. If the node handed those b
 
 **Fix.** A queue sends nothing while it is refusing. The one other loop that fails writes without looking at their numbers again, for a client that does not read, now withdraws them all first.
 
-**Test.** `TestAMessageBehindARefusedWriteSendsNoOtherRefusedWrite`. The second loop was only reasoned through.
+**Tests.** `TestAMessageBehindARefusedWriteSendsNoOtherRefusedWrite`, and `TestAPopThatIsRefusedForLackOfMemoryTakesNothing` for the second loop, which lost an element.
 
 **Cost.** One test of a flag for each request, which was not timed.
 
