@@ -12,7 +12,7 @@ An independent tester of that fix (a model) found that it missed a quiet channel
 
 That still closed a subscriber after a cut or a quick trim, for a message on any other channel of its partition. So each copy now remembers the last record with a message in each of 512 buckets of channels, which takes 4 KiB once it has had one. A listener whose channels' buckets had nothing since its place goes on from the end of the log (`TestATrimClosesASubscriberOnlyIfItsChannelHadAMessage`).
 
-That said nothing of patterns or key events, or of a channel that shares a busy one's bucket. Another partition's writes could still trim such a subscriber's place within 2 s. All three fixes had tried to do without the records. Now subscribers are a [claim on history](../claims-on-history.md): on a node that knows of any, no budget trims a file in its first 7 s. That covers the 2 s, and the 5 s of a role change. Its first form failed when all nodes restarted and trimmed before any gateway was back, so a node now assumes subscribers for 3 s after it has loaded.
+That said nothing of patterns or key events, or of a channel that shares a busy one's bucket. Another partition's writes could still trim such a subscriber's place within 2 s. All three fixes had tried to do without the records. Now subscribers are a [claim on history](../claims-on-history.md): on a node that knows of any, no budget trims a file in its first 7 s. That covers the 2 s, and the 5 s of a role change. Its first form failed when all nodes restarted and trimmed before any gateway was back, so a node now assumes subscribers for 3 s after it has loaded. It also lifted `hold-history`'s refusals for those seconds, since a trim that spared a file did not ask who else held it. Now it asks (`TestTheStrongestClaimOnHistoryDecides`).
 
 | Rejected, by reasoning | Why |
 |---|---|

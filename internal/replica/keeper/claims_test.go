@@ -13,6 +13,7 @@ func TestTheStrongestClaimOnHistoryDecides(t *testing.T) {
 	const segments, recordsEach, needed = 10, 100, 2
 	for name, test := range map[string]struct {
 		byDefault, hold, consumer, fill bool
+		subscriber                      bool
 		budget, fits                    int // in segments; 0 for four, and for a roomy disk
 		left                            int
 		refuses, warns                  bool
@@ -26,6 +27,8 @@ func TestTheStrongestClaimOnHistoryDecides(t *testing.T) {
 		"and the disk":                                   {byDefault: true, hold: true, consumer: true, fits: 4, left: 8, refuses: true, warns: true},
 		"but refuses nothing for the default budget":     {byDefault: true, hold: true, consumer: true, left: 8, warns: true},
 		"the warning comes before a set budget is spent": {budget: 10, consumer: true, left: 10, warns: true},
+		"a subscriber outranks a set budget":             {subscriber: true, left: 10},
+		"and lifts no refusal":                           {subscriber: true, hold: true, consumer: true, left: 8, refuses: true, warns: true},
 		"a fill outranks a set budget":                   {fill: true, left: 8},
 		"within a margin":                                {budget: 1, fill: true, left: 1},
 		"and not the disk":                               {fill: true, fits: 4, left: 4},
@@ -60,7 +63,10 @@ func TestTheStrongestClaimOnHistoryDecides(t *testing.T) {
 			if disk := r.machine.Disk(); test.fits != 0 {
 				disk.Capacity = disk.Used() - k.Shelf.Bytes() + newest(test.fits) + 2*k.Journal.Size()
 			}
-			k.measure()
+			if k.measure(); test.subscriber && test.refuses { // it comes while writes are refused
+				k.trim(0)
+			}
+			k.Subscribed = func() bool { return test.subscriber }
 			k.trim(0)
 
 			if left := len(k.Shelf.Segments()); left != test.left {

@@ -144,6 +144,7 @@ func (k *Keeper) trim(dataBytes int64) {
 			break
 		}
 		if recent := k.spareForSubscribers(segment, cause); recent {
+			kept = k.heldForConsumers(segment)
 			break
 		}
 		hold := k.remove(segment, cause, k.overruled(cause, bytes, l))
@@ -163,6 +164,16 @@ func (k *Keeper) trim(dataBytes int64) {
 	k.unread.Store(kept&(partition.Unread|partition.UnreadBehind) != 0 && cause >= SetBudget)
 	k.filling.Store(kept&partition.Filling != 0)
 	k.watchBacklog(k.limits(dataBytes))
+}
+
+// heldForConsumers returns the holds that hold-history has on a segment.
+func (k *Keeper) heldForConsumers(segment history.Segment) (hold partition.Hold) {
+	if k.Env.HoldHistory {
+		for _, c := range k.Copies.All() {
+			hold |= c.Holds(segment.Number)
+		}
+	}
+	return hold & (partition.Unread | partition.UnreadBehind)
 }
 
 // KeepsForFill reports whether history is over its budget for the sake of a fill, which should then hurry.
