@@ -11,3 +11,11 @@
 **Test.** `TestConversations/a move that is called off`.
 
 **Cost.** None.
+
+## It did not return beside a full disk
+
+**Found by** an independent tester of resent writes (a model), once.
+
+**Cause.** The same wait. The plan keeps a node whose disk is full, or that is down and has no spare. So the partition did not match its plan, though the target had long been the active.
+
+**Fix.** The command does not wait for such a node's copy. If that node is the target itself, it goes on waiting, and says why (`TestAMoveWaitsOnlyForCopiesThatCanCome`).

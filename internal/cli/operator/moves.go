@@ -82,10 +82,26 @@ func progress(req admin.Request, status *admin.Status) (line string, done bool) 
 		left := copiesOn(status, req.Node)
 		return fmt.Sprintf("%s left on %s", count(left, "copy"), req.Node), left == 0 && (status.Settled || t.Up < t.Nodes)
 	case admin.OpMove:
-		p := status.Partition(req.Partition)
-		return fmt.Sprintf("moving partition %d", req.Partition), p.Settled && p.Active == req.Node
+		return moveProgress(req, status)
 	}
 	return fmt.Sprintf("%d of %d partitions in place", t.Settled, t.Partitions), status.Settled
+}
+
+// moveProgress does not wait for another node's copy that cannot come for now, as when that node is down or its disk full.
+func moveProgress(req admin.Request, status *admin.Status) (line string, done bool) {
+	p, stuck := status.Partition(req.Partition), false
+	line = fmt.Sprintf("moving partition %d", req.Partition)
+	holders := slices.Concat([]string{p.Active}, p.Replicas, p.Pending)
+	for _, n := range status.Nodes {
+		if !slices.Contains(p.Plan, n.Name) {
+			continue
+		}
+		keptOut := n.Problem != "" && !slices.Contains(holders, n.Name)
+		if stuck = stuck || keptOut || !n.Up; keptOut && n.Name == req.Node {
+			line += Printable(fmt.Sprintf("; waiting for %s: %s", n.Name, n.Problem))
+		}
+	}
+	return line, p.Active == req.Node && (p.Settled || p.Serving && stuck)
 }
 
 func copiesOn(status *admin.Status, node string) (n int) {
