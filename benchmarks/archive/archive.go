@@ -23,6 +23,7 @@ var (
 	flags        = pflag.NewFlagSet("archive", pflag.ContinueOnError)
 	rate         = flags.Float64("rate", 0, "operations a second (default: 70% of the rate flat out)")
 	rounds       = flags.Int("rounds", 3, "how often to measure without and with an archive, in turn")
+	connections  = flags.Int("connections", 256, "of the load, each with up to 16 requests in flight")
 	gatewayCPU   = flags.Int("gateway-cpu", 20, "the first of the gateway's cores")
 	gatewayCores = flags.Int("gateway-cores", 2, "how many it has")
 	store        = flags.String("store", "", "folder for the archive, as on another disk (default: beside the nodes)")
@@ -37,7 +38,7 @@ func Command() *cobra.Command {
 }
 
 func shape(rate float64, d time.Duration) load.Shape {
-	return load.Shape{Rate: rate, Connections: 32, Pipeline: 16, Warmup: 500 * time.Millisecond, Duration: d}
+	return load.Shape{Rate: rate, Connections: *connections, Trace: true, Pipeline: 16, Warmup: 500 * time.Millisecond, Duration: d}
 }
 
 func run(ctx context.Context, r *rig.Rig) error {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.com/baton/benchmarks/rig"
+	"example.com/baton/internal/cli/bench"
 	"example.com/baton/internal/cluster/admin"
 )
 
@@ -103,7 +104,7 @@ func (t *trial) writeP99(ctx context.Context) (float64, error) {
 	if err != nil {
 		return 0, err
 	}
-	rig.Logf("writes %+v", report.Write)
+	rig.Logf("writes %+v; each second's p99 %.0f", report.Write, rig.Each(report.BySecond, func(s bench.Second) float64 { return s.Write.P99 }))
 	return report.Write.P99, nil
 }
 
