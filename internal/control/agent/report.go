@@ -54,7 +54,7 @@ func (a *Agent) report(now host.Instant) {
 	if len(r.Unreachable)+len(r.Proposals)+len(r.Answers) > 0 || a.awaitsReturn() {
 		interval = min(interval, 2*a.Timing.Beat<<min(a.repeats, 8)) // it may have been lost, but more likely it is in a queue
 	}
-	changed := a.reported == nil || !r.Equal(a.reported)
+	changed := a.reported == nil || hasNews(r, a.reported)
 	if a.Controller() == 0 && a.prober == 0 || !changed && now.Sub(a.reportedAt) < interval {
 		return
 	}
@@ -63,6 +63,16 @@ func (a *Agent) report(now host.Instant) {
 	}
 	a.send(a.reportTo(), &message{Report: r})
 	a.reported, a.reportedAt, a.prober = r, now, 0
+}
+
+// hasNews reports whether the controller should get a report at once. That one more copy is loaded can wait: each report
+// costs a decision on every partition that lacks the node, so a load would take time in the square of its copies.
+func hasNews(r, last *controller.Report) bool {
+	if r.Loading && len(r.Asking) < len(last.Asking) { // a copy that starts to ask is in Lacking or Awaited too
+		r = new(*r)
+		r.Asking = last.Asking
+	}
+	return !r.Equal(last)
 }
 
 // lookAhead finds the epochs that an earlier line has left in the copies, from the first map of a line until one is past them.
