@@ -29,6 +29,10 @@ import (
 // patience bounds each wait whose context has no deadline.
 const patience = 2 * time.Minute
 
+// PatientFlag has nodes wait out a stall of the test's machine, where by default they rightly fail over. It is for
+// tests that count on no role change but their own. A kill is still noticed at once, and a freeze after this long.
+const PatientFlag = "--failure-timeout=2s"
+
 // Options describe a cluster. The zero value is four nodes with 1,024 partitions.
 type Options struct {
 	Nodes, Partitions, Copies, MinCopies int
