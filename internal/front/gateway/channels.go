@@ -22,7 +22,11 @@ func (c *client) awaitsChannels(spec *command.Spec) bool {
 	if c.account.queues == nil {
 		return c.waitsInTime()
 	}
-	return !spec.Publishes() && c.waitFor(c.unanswered())
+	waits := !spec.Publishes() && c.waitFor(c.unanswered())
+	if !waits && changesSubscriptions(spec) {
+		c.extendRun()
+	}
+	return waits
 }
 
 func (c *client) performOnChannels(st *step) {
@@ -77,6 +81,7 @@ func (c *client) takePushes(now host.Instant) pubsub.Taking {
 	t := c.subscriber.Mailbox.Take(&c.out.Buf, c.out.unsent(), func(bytes int) bool { return !scarce(bytes) })
 	if c.batchEnded = c.batchEnded || len(c.out.Buf) > before; t.Answer != nil {
 		c.busy = false
+		c.unlistCurrent()
 		c.state.SetSubscribed(t.Answer.Subscribed)
 	}
 	if t.Starved {
@@ -92,6 +97,7 @@ func (c *client) takePushes(now host.Instant) pubsub.Taking {
 }
 
 func (c *client) endSubscriptions() {
+	c.endRun()
 	if s := c.subscriber; s != nil {
 		s.Mailbox.Close()
 		s.close()

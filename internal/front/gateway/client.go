@@ -34,12 +34,15 @@ type client struct {
 	desk       desk
 	consumer   Consumer // nil until it sends CHANGES.CONSUME
 	subscriber *Subscriber
+	changes    *changeRun // nil until it sends one
 	pop        *blockedPop
 	call       command.Call
 	starting   *command.Spec // the command in call
 	verdict    verdict       // on that
 	waiting    waiting
 	arrears    arrears
+	behind     behind
+	lastPoll   *poll
 
 	touched bool
 	// stalled says that a whole command may be waiting in the input. backlogSince is since when that has been so.
@@ -126,11 +129,14 @@ func (c *client) read() (open, unread bool) {
 	if c.Closed() || c.Socket == nil {
 		return false, false
 	}
-	if c.readsAtItsTurn() {
+	if c.readsAtItsTurn() && !c.changes.underWay() {
 		return true, false
 	}
 	c.Socket.Mute(false)
-	return true, c.listen()
+	if unread = c.listen(); c.changes.underWay() {
+		c.extendRun()
+	}
+	return true, unread
 }
 
 // act is the second.
@@ -230,7 +236,9 @@ func (c *client) startCommands() (drained bool) {
 		case len(args) > 0 && !c.dispatch(args, c.Socket.Input()[:size]):
 			return false
 		default:
-			c.TakeRequest(size, c.state.Rights)
+			if c.TakeRequest(size, c.state.Rights); c.changes.underWay() {
+				c.advanceRun()
+			}
 			c.upload.due = 0
 			c.refuseTheRest()
 		}
@@ -262,6 +270,9 @@ func (c *client) finish() {
 	if c.ended && !c.stalled && !c.busy {
 		c.stopReading()
 	}
+	if c.out.blocked {
+		c.endRun() // it may not read until its other connection has had a reply
+	}
 	if c.spared {
 		c.withdrawTheRest()
 	}
@@ -292,7 +303,7 @@ func (c *client) finish() {
 	if c.waiting.line != nil {
 		deadline = min(deadline, c.waiting.until)
 	}
-	c.Socket.Mute(c.waiting.line == &c.worker.turns.line) // its turn is near, and one read will then do for all that has come
+	c.Socket.Mute(c.waiting.line == &c.worker.turns.line && !c.changes.underWay()) // its turn is near, and one read will then do for all that has come
 	c.task.RunBy(min(deadline, c.out.shrink(now)))
 	c.charge(c.memory())
 }

@@ -71,7 +71,7 @@ func (c *client) dispatch(args [][]byte, text []byte) (started bool) {
 	} else {
 		c.reject(args, why)
 	}
-	c.held.ended, c.verdict = min(c.held.ended, c.worker.now), starts
+	c.held.ended, c.verdict, c.behind = min(c.held.ended, c.worker.now), starts, behind{}
 	if c.compiled = false; len(c.out.Buf) > start {
 		c.keepInOrder(start)
 	}
@@ -112,6 +112,8 @@ func (c *client) mustWait(st *step) bool {
 		return true
 	case spec.Name == "exec":
 		return c.multi.Open() && c.multi.request.verb == once.Write && c.awaitsTurn(c.multi.Slot(), c.multi.request.mayPublish)
+	case !spec.Write && spec.Scope == command.Keyed:
+		return c.awaitsSubscriptions(st)
 	case !spec.Write:
 		return spec.Scope == command.Session && spec.Waits() && c.waitFor(c.unanswered())
 	case st.badKeys != "" || spec.Scope == command.Sweep:

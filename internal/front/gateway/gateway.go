@@ -123,6 +123,8 @@ type Gateway struct {
 	linksUp  atomic.Int64
 	blocked  atomic.Int64 // clients in a blocking pop
 
+	unconfirmed unconfirmed
+
 	plainPort, clusterPort *port
 	accepting              atomic.Int64 // listeners that may bring another connection
 	successor              atomic.Pointer[Successor]

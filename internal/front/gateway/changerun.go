@@ -1,0 +1,70 @@
+package gateway
+
+import "example.com/baton/internal/front/resp"
+
+// changeRun is a connection's change of subscriptions that is under way, and those that follow it in the input. Their
+// channels are listed as unconfirmed. The run ends at any command but those and PING, since that might wait for ever,
+// or be a read that waits for the run.
+type changeRun struct {
+	current     queuedChange // zero once it is answered
+	queued      []queuedChange
+	queuedBytes int
+}
+
+type queuedChange struct {
+	bytes    int
+	channels []listed
+}
+
+func (r *changeRun) underWay() bool { return r != nil && r.current.bytes+r.queuedBytes > 0 }
+
+// extendRun lists the subscriptions at the start of the input that are not listed yet.
+func (c *client) extendRun() {
+	if c.changes == nil {
+		c.changes = new(changeRun)
+	}
+	r, input := c.changes, c.Socket.Input()
+	input = input[:min(len(input), readAheadBytes)]
+	for parser := new(resp.Parser); r.queuedBytes < len(input); {
+		args, size, _ := parser.Parse(input[r.queuedBytes:])
+		if len(args) == 0 {
+			return
+		}
+		spec, _ := c.state.Lookup(args)
+		if spec == nil || !changesSubscriptions(spec) && spec.Name != "ping" {
+			return
+		}
+		next := queuedChange{bytes: size}
+		if spec.Name == "subscribe" || spec.Name == "ssubscribe" {
+			for _, name := range args[1:] {
+				next.channels = append(next.channels, c.worker.unconfirmed.add(userName{c.account.user, string(name)}))
+			}
+		}
+		r.queued, r.queuedBytes = append(r.queued, next), r.queuedBytes+size
+	}
+}
+
+// advanceRun is called as a command leaves the input.
+func (c *client) advanceRun() {
+	r := c.changes
+	if c.unlistCurrent(); len(r.queued) > 0 {
+		r.current, r.queued[0], r.queued = r.queued[0], queuedChange{}, r.queued[1:]
+		r.queuedBytes -= r.current.bytes
+	}
+	if !c.busy { // it was refused, or needed no node
+		c.unlistCurrent()
+	}
+}
+
+func (c *client) unlistCurrent() {
+	for _, l := range c.changes.current.channels {
+		c.worker.unconfirmed.remove(l)
+	}
+	c.changes.current = queuedChange{}
+}
+
+func (c *client) endRun() {
+	for c.changes.underWay() {
+		c.advanceRun()
+	}
+}
