@@ -37,3 +37,13 @@ func TestKnownIssueAFrozenGatewaysSubscriberIsUncountedAfterARestartOfAll(t *tes
 	sub.expect(message("news", "x"))
 	known.Issue(t, count.String() == ":0", "PUBLISH gave %s, and one subscriber heard it", count)
 }
+
+func TestKnownIssueAReadPassesASubscriptionOnAnotherGateway(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	caller := w.dialFrom(w.clients, w.otherGateway()).says("DEL result", ":0")
+	w.Slow(w.front, w.active("result"), 100*ms, 0)
+	w.dial().send("SUBSCRIBE result")
+	w.pass(ms)
+	count := caller.says("GET result", "_").send("PUBLISH result 42").next()
+	known.Issue(t, count.String() == ":0", "PUBLISH gave %s", count)
+}
