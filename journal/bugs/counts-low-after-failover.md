@@ -40,5 +40,6 @@ Baton errs high while the gateway's link to the active lasts, and low once there
 
 A second reader checked that proof, and it holds. It shows that some count must be wrong, not that it must be low.
 
-**A count that is too high** turned up in that check, and is open. If a link dies with no word to the node, its gateway dials another, and the node counts the subscribers of both. On real processes one subscriber was still counted twice after 87 s, when the run ended.
-The proof does not cover this: a listener could name itself, and so replace its old link. `e2e/known/subscriber_counted_twice.py` is expected to fail.
+**A count that is too high** turned up in that check. If a link dies with no word to the node, its gateway dials another, and the node counted the subscribers of both. On real processes one subscriber was still counted twice after 87 s, when the run ended.
+From level 4 a listener names its links, and a node drops the topics of a name's last link before it takes any from the next. `TestSubscribersAreCountedOnceAfterTheirLinksAreLostInSilence` guards it, and gave 4 for 2 before. The run on real processes now counts one.
+A serial number in the name was weighed, so that an old link's late greeting could not end a new link. It was left out: the gateway dials again and loses nothing, while one wrong number would shut it out for good.

@@ -33,6 +33,7 @@ func channelCommands() group {
 		return local(usage, arity, run, summary).needs(auth.Read).inScripts()
 	}
 	return group{"pubsub", "Publish and subscribe", []*Spec{
+		listens("LISTEN.AS name", 2, "Names this connection, and closes the last one of that name."),
 		listens("LISTEN.FROM partition tag ask keys [branch record event [COPIES]]", -5, "Pushes what a partition has for this connection's topics. It is for gateways."),
 		listens("LISTEN.OFF partition", 2, "Ends a LISTEN.FROM."),
 		listens("LISTEN.TO CHANNEL | PATTERN | SHARD name subscribers", 4, "Says how many subscribers this connection has for a topic."),

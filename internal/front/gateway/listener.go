@@ -23,6 +23,7 @@ const refreshTime = 2 * time.Second
 // records are pushed, and every later active has those, so nothing is missed or heard twice.
 type listener struct {
 	account *account
+	name    string // by which a node tells that a link replaces another
 	task    *loop.Task
 	index   pubsub.Index[*Subscriber]
 	quota   pubsub.Quota
@@ -66,6 +67,7 @@ type feed struct {
 func (a *account) listening() *listener {
 	if a.listener == nil {
 		a.listener = &listener{account: a, wide: map[pubsub.Topic]bool{}, feeds: make([]feed, len(a.queues))}
+		a.listener.name = strconv.FormatUint(a.host.Random(), 16)
 		a.listener.task, a.listener.matcher = a.NewTask(a.listener.run), a.NewTask(a.listener.catchUp)
 	}
 	return a.listener
@@ -90,7 +92,8 @@ func (l *listener) wake() {
 
 // lostLink accepts nil.
 func (l *listener) lostLink(lost *link) {
-	if lost.toldWide = false; l == nil {
+	lost.toldName, lost.toldWide = false, false
+	if l == nil {
 		return
 	}
 	for p := range l.feeds {

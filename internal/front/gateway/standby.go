@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 
+	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/pubsub"
 )
 
@@ -49,6 +50,10 @@ func (l *listener) briefStandbys(f *feed) {
 
 // brief tells a node the topics that a feed may have messages on, unless it knows them.
 func (l *listener) brief(to *link, f *feed) {
+	if !to.toldName && l.account.level >= format.Level4 {
+		to.toldName = true
+		to.command("LISTEN.AS", l.name+" "+to.addr) // two addresses may lead to one node
+	}
 	var untold []pubsub.Topic
 	if !to.toldWide {
 		to.toldWide, untold = true, inOrder(l.wide)

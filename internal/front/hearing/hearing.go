@@ -41,6 +41,7 @@ var Commands = map[string]func(s *Ear, args [][]byte) (done bool){
 	"unsubscribe":  (*Ear).subscribe,
 	"punsubscribe": (*Ear).subscribe,
 	"sunsubscribe": (*Ear).subscribe,
+	"listen.as":    (*Ear).listenAs,
 	"listen.to":    (*Ear).listenTo,
 	"listen.from":  (*Ear).listenFrom,
 	"listen.off":   (*Ear).listenOff,

@@ -47,6 +47,24 @@ func readPartition(w *exec.Words) record.PartitionID {
 	return record.PartitionID(p)
 }
 
+func (s *Ear) listenAs(args [][]byte) bool {
+	const mostNameBytes = 1024
+	w := &exec.Words{}
+	if len(args[1]) > mostNameBytes {
+		w.Fail("ERR a listener's name is at most 1024 bytes")
+	}
+	l := s.listener(w)
+	if l == nil {
+		return true
+	}
+	if !s.hub.SetName(l, hub.Name{User: s.x.Client.Labels().User, Chosen: string(args[1])}) {
+		s.x.Task.RunBy(s.x.Request.Now.Add(time.Millisecond))
+		return false
+	}
+	s.x.Out.OK()
+	return true
+}
+
 func (s *Ear) listenTo(args [][]byte) bool {
 	w := &exec.Words{Rest: args[3:]}
 	kind := slices.IndexFunc(pubsub.Kinds[:], func(name string) bool { return command.Is(args[1], name) })

@@ -48,6 +48,9 @@ func greediestFirst(a, b *Listener) int { return b.quota.Bytes() - a.quota.Bytes
 func (h *Hub) crowded() bool { return h.topicBytes > pubsub.MaxTopicBytes && len(h.holders) > 1 }
 
 func (h *Hub) evict(l *Listener) {
+	if l.evicted {
+		return
+	}
 	l.evicted, h.topicBytes = true, h.topicBytes-l.quota.Bytes()
 	h.dropHolder(l)
 }

@@ -34,6 +34,7 @@ type Hub struct {
 	holders    []*Listener // those that have topics, and have not been closed for that
 	topicBytes int         // theirs
 	relieving  bool        // a thread is asking them to drop some
+	named      map[Name]*Listener
 	errands    []func()
 	signal     host.Signal // nil until the thread has started
 
@@ -47,7 +48,9 @@ type Hub struct {
 }
 
 // New returns a hub with no listeners. keeper returns nil until the node serves.
-func New(h host.Host, keeper func() *keeper.Keeper) *Hub { return &Hub{host: h, keeper: keeper} }
+func New(h host.Host, keeper func() *keeper.Keeper) *Hub {
+	return &Hub{host: h, keeper: keeper, named: map[Name]*Listener{}}
+}
 
 // Listener is a connection that has sent LISTEN commands.
 type Listener struct {
@@ -55,7 +58,9 @@ type Listener struct {
 	// The hub's lock guards these,
 	topics   map[pubsub.Topic]*pubsub.Member[*Listener]
 	quota    pubsub.Quota
-	evicted  bool
+	name     Name
+	evicted  bool                                   // it is being closed, and gets no more topics
+	replaced bool                                   // that is for another of its name
 	warnings int                                    // since it last dropped a topic
 	sources  map[int]int                            // how many of its topics come from each slot
 	told     map[record.PartitionID]map[string]bool // for each address in its last "copies", whether that node knows them

@@ -49,11 +49,23 @@ func (h *Hub) SetLimits(l *Listener, limits *auth.Limits) { h.do(func() { l.limi
 // Forget is for the session of a listener that has gone.
 func (h *Hub) Forget(l *Listener) {
 	h.do(func() {
-		for _, t := range slices.SortedFunc(maps.Keys(l.topics), pubsub.Topic.Compare) {
-			h.SetTopic(l, t, 0)
-		}
+		h.dropTopics(l)
 		for _, p := range slices.Sorted(maps.Keys(l.ears)) {
 			h.remove(l.ears[p])
 		}
 	})
+}
+
+// dropTopics is for a listener that gets no more. Its name is free afterwards.
+func (h *Hub) dropTopics(l *Listener) {
+	h.mu.Lock()
+	topics := slices.Collect(maps.Keys(l.topics))
+	h.mu.Unlock()
+	slices.SortFunc(topics, pubsub.Topic.Compare)
+	for _, t := range topics {
+		h.SetTopic(l, t, 0)
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.dropName(l)
 }

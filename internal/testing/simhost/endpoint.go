@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"io"
 	"net"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -228,6 +229,15 @@ func (e *endpoint) abandon() {
 		e.reset()
 	}
 	e.close()
+}
+
+// LoseConnectionsTo times out a process's connections to some machines, which hear nothing of it.
+func (p *Process) LoseConnectionsTo(machines ...*Machine) {
+	for _, e := range slices.Clone(p.endpoints) {
+		if slices.Contains(machines, e.peer.process.machine) {
+			e.fail(syscall.ETIMEDOUT)
+		}
+	}
 }
 
 // vanish closes e because its machine has lost power. The peer learns of it from
