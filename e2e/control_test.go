@@ -25,6 +25,7 @@ func TestAControlMessageThatCannotBeDecodedIsLoggedOnce(t *testing.T) {
 		}
 		_ = conn.Close()
 	}
+	soon(t, "a complaint", func() bool { return strings.Contains(c.Logs(100), "cannot decode a control message") })
 	if log := succeeds(c.Node(0).Log())(t); strings.Count(log, "cannot decode a control message") != 1 || !strings.Contains(log, "garbler") {
 		t.Errorf("want one complaint about garbler in:\n%s", log)
 	}

@@ -66,7 +66,8 @@ func TestSlowCommandsStoppedScriptsAndExpiriesAreShown(t *testing.T) {
 	if fmt.Sprint(entry.Args) != "[eval "+endless+" 1 marked]" || entry.Duration < 10*time.Millisecond || entry.ClientName != "till" || time.Since(entry.Time) > time.Minute {
 		t.Errorf("the slow log has %+v", entry)
 	}
-	if log := c.Logs(100); !strings.Contains(log, "stopped a script") || !strings.Contains(log, fmt.Sprintf("script=%x", sha1.Sum([]byte(endless)))) || strings.Contains(log, "marked") {
+	soon(t, "the log to tell of it", func() bool { return strings.Contains(c.Logs(100), "stopped a script") })
+	if log := c.Logs(100); !strings.Contains(log, fmt.Sprintf("script=%x", sha1.Sum([]byte(endless)))) || strings.Contains(log, "marked") {
 		t.Errorf("the log should name the script and no key:\n%s", log)
 	}
 	noError(t, app.Eval(ctx, "for i=1,50000 do redis.call('SET', KEYS[1]..i, 1, 'PX', 300) end return 1", []string{"{brief}"}).Err())

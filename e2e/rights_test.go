@@ -23,10 +23,11 @@ type limitedCluster struct {
 
 func newLimitedCluster(t *testing.T, users ...string) *limitedCluster {
 	c := &limitedCluster{t: t, files: settingsFolder{t, t.TempDir()}}
-	options := testcluster.Options{Nodes: 3, Partitions: 4, Flags: []string{"--users-file", c.files.write("users", users...)}, Env: []string{"BATON_PASSWORD=default"}}
+	usersFlag := "--users-file=" + c.files.write("users", users...)
+	options := testcluster.Options{Nodes: 3, Partitions: 4, Flags: []string{usersFlag, testcluster.PatientFlag}, Env: []string{"BATON_PASSWORD=default"}}
 	options.Login.Password = "default"
 	c.Cluster = testcluster.New(t, options)
-	c.gateway = succeeds(c.StartGateway(t.Context(), options.Flags...))(t)
+	c.gateway = succeeds(c.StartGateway(t.Context(), usersFlag))(t)
 	operate(t, c.Cluster).moveAll(c.Node(0).Name)
 	operate(t, c.Cluster).await("the moves have ended", c.allOnFirst)
 	c.as("default", c.gateway.Addr).Want("+OK", "MSET", "{t}mine:1", "a", "{t}other:1", "other")

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/baton/internal/testing/testcluster"
 	"example.com/baton/internal/testing/testcluster/wire"
 )
 
@@ -33,7 +34,7 @@ func TestRecipes(t *testing.T) {
 	if len(scripts) == 0 || len(lines) == 0 {
 		t.Fatal("the page has no recipes")
 	}
-	c, key := wire.New(t), ""
+	c, key := wire.New(t, testcluster.PatientFlag), ""
 	dial := c.Dial
 	for i := 0; i < len(lines); i++ {
 		switch words := strings.Fields(lines[i]); {

@@ -12,6 +12,7 @@ import (
 	"example.com/baton/changes"
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/front/command/commandtest"
+	"example.com/baton/internal/testing/testcluster"
 	"example.com/baton/internal/testing/testcluster/wire"
 )
 
@@ -166,7 +167,7 @@ func TestRoleChangeAbortsAWatch(t *testing.T) {
 }
 
 func TestTransactionMistakes(t *testing.T) {
-	c := wire.New(t)
+	c := wire.New(t, testcluster.PatientFlag)
 	conn := c.Dial("{a}")
 	for _, test := range []struct{ commands, replies string }{
 		{"EXEC; DISCARD", "-ERR EXEC without MULTI; -ERR DISCARD without MULTI"},
