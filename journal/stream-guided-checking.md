@@ -69,6 +69,13 @@ Both only take orders away, so neither can pass a wrong history. The first try c
 A hash of the state for Porcupine's cache was in all of those runs, gained nothing, and was taken out.
 Many writes in doubt that took effect in a gap and left no mark, such as `INCR`, can still outlast the search. That fails the check.
 
+## Writes in doubt that fit others' changes
+
+A run on real processes had no verdict, though it had no gap. A gateway's kill had left 13 `INCR`s of one key in doubt. Each fitted the changes of later `INCR`s that were slow to be answered, and the mistake showed only at their replies. So the search tried every subset.
+
+Now the first searches leave a change to an answered write that fits no other. And of equal writes in doubt that follow each other on a connection, the earlier takes effect first, which loses no order that matters.
+That record then passed. The second rule also holds in the full search, so a wrong history with such pipelines is named, and does not time out. `doubts_test.go` has a record for each rule.
+
 ## Evidence that the checks can fail
 
 A test plants 33 bugs in the fake, one at a time, and requires each to be reported under its own rule. Over ten repeats, 28 were

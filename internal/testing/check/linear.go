@@ -27,9 +27,10 @@ type groupModel struct {
 	// These excuse one kind of fault each, to tell which of them broke a history.
 	refusalsInDoubt, anyOrder, lateDoubts, repeats bool
 	// If rationed, only so many pipelines in doubt may take effect in gaps, where no stream says which did.
-	// Such a search is stricter and much smaller, so it is tried first.
+	// And none may take a step that is claimed. Such a search is stricter and much smaller, so it is tried first.
 	rationed bool
 	ration   int
+	claims   *claims
 	// If prompt, such a call must also come before all that were sent after its client gave up. Nearly all do, and
 	// that spares the search their later places.
 	prompt bool
@@ -64,6 +65,7 @@ type operation struct {
 	lane    int
 	number  int   // in the group, from 1
 	follows int   // the number of its connection's previous answered operation
+	twin    int   // the number of the one that it repeats (doubts.go), if any
 	guarded bool  // it is an EXEC that needs its WATCH to hold
 	loose   bool  // it is excused from its connection's order
 	latest  int64 // when it had surely taken effect, or forever
@@ -132,10 +134,12 @@ func (k *checker) diagnose(m groupModel, calls []*call) (Rule, string) {
 
 func (m groupModel) search(calls []*call) *search[groupState, *operation] {
 	m.early, m.lastWords = map[int][]int{}, map[int]map[*operation][]cell{}
+	m.claims = &claims{guide: m.guide, known: map[int]bool{}}
 	s := &search[groupState, *operation]{step: m.step, done: m.done, equal: groupState.equal}
 	type connection struct {
 		lane, answered int
 		watch          *call
+		last           *operation
 	}
 	connections := map[connID]*connection{}
 	add := func(c *call, guarded bool) {
@@ -148,6 +152,10 @@ func (m groupModel) search(calls []*call) *search[groupState, *operation] {
 		if op.latest = cmp.Or(m.shown[c], forever); !op.inDoubt {
 			conn.answered, op.latest = op.number, c.got
 		}
+		if op.repeats(conn.last) {
+			op.twin = conn.last.number
+		}
+		conn.last = op
 		s.add(op, c, op.latest)
 		if _, writes, _ := shape(c); m.repeats && c.Relayed && writes {
 			s.add(&operation{call: c, inDoubt: true, lane: conn.lane, loose: true, latest: forever}, c, forever)
@@ -179,6 +187,7 @@ func (m groupModel) search(calls []*call) *search[groupState, *operation] {
 	for i, o := range s.operations {
 		operations[i] = o.Input.(*operation)
 	}
+	m.claims.operations = operations
 	for i, step := range m.guide {
 		if !step.gap {
 			continue
@@ -259,7 +268,7 @@ func (m groupModel) done(s groupState) bool {
 }
 
 func (m groupModel) step(s groupState, op *operation) (states []groupState) {
-	if last := s.lanes[op.lane].last; !op.loose && (last < op.follows || last > op.number) {
+	if last := s.lanes[op.lane].last; last < op.twin || !op.loose && (last < op.follows || last > op.number) {
 		return nil
 	}
 	late := m.prompt && op.latest == forever && s.lastSent > op.got
@@ -330,7 +339,9 @@ func (m groupModel) run(states []groupState, s groupState, op *operation, free b
 		return append(states, after)
 	}
 	if next := m.guide[s.next]; !next.gap && next.expired == "" && after.keys.resembles(next.after) {
-		states = append(states, after.advanced())
+		if !m.rationed || op.latest != forever || !m.claims.claimed(s.next) {
+			states = append(states, after.advanced())
+		}
 	}
 	if !op.inDoubt && after.keys.equal(s.keys) {
 		states = append(states, after) // a transaction that undoes itself need not be streamed
