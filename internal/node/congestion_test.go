@@ -21,13 +21,7 @@ func TestTheControllerKeepsUpOnASlowNetwork(t *testing.T) {
 	f := newFleet(t, max(*fleetNodes, 240), max(*fleetPartitions, 1024))
 	f.world.Delay, f.world.ShortIO = time.Millisecond, 0
 	s := f.await("formed", 2*time.Minute, 500*time.Millisecond, func(s *admin.Status) bool { return s.Settled })
-	ports := map[string]*simhost.Port{}
-	for _, n := range f.nodes {
-		if ports[n.Machine] == nil {
-			ports[n.Machine] = &simhost.Port{PerPacket: *perPacket}
-		}
-		n.machine.Port = ports[n.Machine]
-	}
+	f.sharePorts(simhost.Port{PerPacket: *perPacket})
 	f.run(time.Second)
 
 	leading := f.named(s.Controller)
@@ -38,6 +32,17 @@ func TestTheControllerKeepsUpOnASlowNetwork(t *testing.T) {
 	elsewhere := f.nodes[slices.IndexFunc(f.nodes, func(n *fleetNode) bool { return n.Zone != f.named(s.Controller).Zone })]
 	if later := f.cutAndHeal("a tenth of the machines", f.aTenthIn(elsewhere.Zone)); later != term {
 		t.Errorf("the controller was replaced, in term %d after %d, though it was never cut off", later, term)
+	}
+}
+
+// sharePorts gives the nodes of each machine one such port.
+func (f *fleet) sharePorts(kind simhost.Port) {
+	ports := map[string]*simhost.Port{}
+	for _, n := range f.nodes {
+		if ports[n.Machine] == nil {
+			ports[n.Machine] = new(kind)
+		}
+		n.machine.Port = ports[n.Machine]
 	}
 }
 

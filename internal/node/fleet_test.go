@@ -23,6 +23,7 @@ import (
 var (
 	fleetNodes      = flag.Int("nodes", 144, "nodes in the simulated fleet, eight to a machine")
 	fleetPartitions = flag.Int("partitions", 256, "partitions in the simulated fleet")
+	fleetSeed       = flag.Uint64("fleet-seed", 1, "the seed of the simulated fleet")
 )
 
 type fleetNode struct {
@@ -44,7 +45,7 @@ type fleet struct {
 }
 
 func newFleet(t *testing.T, nodes, partitions int, adjust ...func(i int, cfg *node.Config)) *fleet {
-	f := &fleet{T: t, world: simhost.NewWorld(1), init: admin.Init{Nodes: nodes, Partitions: partitions, Copies: 3, MinCopies: 2}, adjust: adjust}
+	f := &fleet{T: t, world: simhost.NewWorld(*fleetSeed), init: admin.Init{Nodes: nodes, Partitions: partitions, Copies: 3, MinCopies: 2}, adjust: adjust}
 	for i := range nodes {
 		f.add(i)
 	}

@@ -57,7 +57,7 @@ func shakeOver(near, far host.Conn, level format.Level) (dialled, accepted *Conn
 	var refusal error
 	listening.Go(func() { accepted, _, refusal = endpointAt(1, level).Accept(far, func() {}) })
 	dialler := endpointAt(2, level)
-	dialled, err = shake(near, func(c *Conn) error { return dialler.introduce(c, addr, helloFrom(dialler)) })
+	dialled, err = shake(near, handshakeTimeout, func(c *Conn) error { return dialler.introduce(c, addr, helloFrom(dialler)) })
 	listening.Wait()
 	return dialled, accepted, errors.Join(err, refusal)
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/cluster/timing"
 	"example.com/baton/internal/platform/host"
 )
 
@@ -62,6 +63,16 @@ type Endpoint struct {
 
 	complaints complaints
 	callers    callers
+	voters     atomic.Int32
+}
+
+// SetVoters says how many voters the cluster has.
+func (e *Endpoint) SetVoters(n int) { e.voters.Store(int32(n)) }
+
+// patience is the timeout for each step of a handshake. A node may be in one with every voter at once, and any that
+// it gave up would only be begun again.
+func (e *Endpoint) patience() time.Duration {
+	return timing.BySize(handshakeTimeout, int(e.voters.Load()))
 }
 
 // The handshake is hello, hello, proof, proof. The dialler proves the secret first, so a stranger
@@ -160,23 +171,28 @@ func (e *Endpoint) Dial(addr string, to partmap.NodeID, purpose Purpose) (c *Con
 		return nil, errHeld
 	}
 	addr = e.Book.Addr(to, addr)
-	raw, err := e.Host.Dial(addr, handshakeTimeout)
+	timeout := handshakeTimeout
+	if purpose == Control || purpose == Replication { // any other has a caller that waits for it
+		timeout = e.patience()
+	}
+	raw, err := e.Host.Dial(addr, timeout)
 	if err == nil {
 		mine := e.newHello()
 		mine.Purpose, mine.From, mine.To, mine.Claim = purpose, e.Identity, to, e.Book.Latest(e.Member.Node)
-		c, err = shake(raw, func(c *Conn) error { return e.introduce(c, addr, mine) })
+		c, err = shake(raw, timeout, func(c *Conn) error { return e.introduce(c, addr, mine) })
 	}
 	e.complaints.note(e.Log, addr, err, e.Host)
 	return c, err
 }
 
-func shake(raw host.Conn, steps func(*Conn) error) (*Conn, error) {
-	raw.SetTimeout(handshakeTimeout)
+func shake(raw host.Conn, timeout time.Duration, steps func(*Conn) error) (*Conn, error) {
+	raw.SetTimeout(timeout)
 	c := &Conn{Conn: raw, limit: handshakeBytes}
 	if err := steps(c); err != nil {
 		_ = raw.Close()
 		return nil, err
 	}
+	c.SetTimeout(handshakeTimeout)
 	c.limit = maxFrameBytes
 	return c, nil
 }
@@ -227,7 +243,7 @@ func (e *Endpoint) introduce(c *Conn, addr string, mine hello) error {
 
 // Accept answers a dialler. It calls admitted just before it tells the dialler so.
 func (e *Endpoint) Accept(raw host.Conn, admitted func()) (c *Conn, purpose Purpose, err error) {
-	c, err = shake(raw, func(c *Conn) error {
+	c, err = shake(raw, e.patience(), func(c *Conn) error {
 		mine := e.newHello()
 		mine.Purpose = c.offer()
 		var theirs hello

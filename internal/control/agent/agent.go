@@ -112,6 +112,7 @@ type Agent struct {
 	driver   driver
 
 	told         *partmap.Map         // the last map that the copies were given
+	voters       int                  // in told
 	own          []record.PartitionID // the partitions that told gives this node, or plans for it, in order
 	unloaded     []*partition.Copy    // those whose logs it has yet to look at
 	loggedMs     int64                // the time of the newest record that it loaded

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/cluster/timing"
 	"example.com/baton/internal/control/detect"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/admit"
@@ -72,7 +73,7 @@ func (a *Agent) beat(now host.Instant) {
 		switch {
 		case a.beatDue(p, now):
 			a.beatTo(p, b, now)
-		case p.out.Connected() && now.Sub(p.usedAt) > a.Timing.IdleConnection:
+		case p.out.Connected() && now.Sub(p.usedAt) > a.idleLimit(p):
 			p.out.Close()
 		}
 	}
@@ -83,9 +84,24 @@ func (a *Agent) beat(now host.Instant) {
 	a.saveClock()
 }
 
+// idleLimit is how long an unused connection is kept. Voters keep theirs for longer, so that no election starts from nothing
+// just after another.
+func (a *Agent) idleLimit(p *contact) time.Duration {
+	if a.votes(p.id) && a.votes(a.self.Node) {
+		return timing.BySize(a.Timing.IdleConnection, a.voters)
+	}
+	return a.Timing.IdleConnection
+}
+
+func (a *Agent) votes(id partmap.NodeID) bool {
+	n := a.told.Node(id)
+	return n != nil && n.Voter
+}
+
 func (a *Agent) beatTo(p *contact, b beat, now host.Instant) {
 	silence := min(p.Silence(now), now.Sub(p.redialAt))
-	if p.Watched() && (silence > max(a.Timing.Redial, p.Leeway) || silence > a.Timing.Silence && (p.out.Stuck() || p.out.Connected() && p.in.Stuck())) {
+	redial := timing.BySize(a.Timing.Redial, a.voters) // new connections only add to the queue that a live peer waits in
+	if p.Watched() && (silence > max(redial, p.Leeway) || silence > a.Timing.Silence && (p.out.Stuck() || p.out.Connected() && p.in.Stuck())) {
 		p.redialAt = now
 		p.out.Close()
 		a.Links.Reset(p.id)

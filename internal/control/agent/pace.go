@@ -3,6 +3,7 @@ package agent
 import (
 	"time"
 
+	"example.com/baton/internal/cluster/timing"
 	"example.com/baton/internal/platform/host"
 )
 
@@ -24,6 +25,8 @@ type pace struct {
 	announce bool
 }
 
+func (a *Agent) strain() time.Duration { return timing.Strain(a.Slack(), a.voters) }
+
 // setPace finds whether this node is busy, and sets the time of the next heartbeat.
 func (a *Agent) setPace(now host.Instant) {
 	if work := a.Node.Work(); work != a.work || a.Controller() == 0 || a.holdings.duties.Opening > 0 {
@@ -38,6 +41,8 @@ func (a *Agent) setPace(now host.Instant) {
 		if !a.driver.leads() {
 			a.Loop.Doze(a.Timing.Doze)
 		}
+	} else if a.strain() > a.Timing.Resend { // the timeout is many heartbeats long, and the machines need the room
+		a.period = a.Timing.RestBeat
 	}
 	a.beatAt = now.Add(a.period)
 }

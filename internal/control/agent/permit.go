@@ -26,7 +26,7 @@ import (
 //     it. Passing on the time that it has left would be quicker, but wrong if its clock had stood still.
 //
 // The controller goes the first way, and the others get their permits as they get their maps. That takes two messages
-// a second for each node. A voter whose permit is half used asks all the voters itself, so the permits outlast any
+// a second for each node. When those stop coming, other voters ask in its place (polls.go), so the permits outlast any
 // election, and need no controller. Tying them to one would stop every partition whenever there was none.
 type permitting struct {
 	permit        *partition.Permit
@@ -34,6 +34,8 @@ type permitting struct {
 	confirmedAt   host.Instant      // the latest such moment
 	waiting       []heldAsk         // oldest first
 	askedPermitAt host.Instant
+	polled        bool         // that question went to the voters
+	polledAt      host.Instant // when this node was last asked for its word
 	held          heldFence
 	lapsed        bool // as the log was last told
 }
@@ -99,18 +101,18 @@ func (a *Agent) keepPermit(now host.Instant) {
 	// A node that the map does not have up is the active of nothing, so a thousand that start together do not poll.
 	left := a.permit.Until().Sub(now)
 	short := left < timing.PermitTime/2 && a.told.Live(a.self)
-	q := permitAsk{Boot: a.self.Boot, Asked: now, Poll: a.driver.leads() || short && a.told.Node(a.self.Node).Voter}
 	awaited := slices.ContainsFunc(a.waiting, func(h heldAsk) bool { return h.Urgent })
+	q := permitAsk{Boot: a.self.Boot, Asked: now, Poll: a.polls(left, short, awaited, now)}
 	q.Urgent = short || awaited && !q.Poll
 	interval := timing.PermitTime / 10
 	witnessing := a.driver.leads() && a.driver.controller.AwaitsWitnesses()
 	if short || awaited || witnessing {
-		interval /= 10
+		interval = timing.BySize(interval/10, a.voters)
 	}
 	if a.askedPermitAt != 0 && now.Sub(a.askedPermitAt) < interval || a.told.Index == 0 {
 		return
 	}
-	a.askedPermitAt = now
+	a.askedPermitAt, a.polled = now, q.Poll
 	if a.driver.leads() && !witnessing && left > timing.PermitTime*85/100 { // the last poll was enough
 		a.pollQuietly(&q)
 		return
@@ -155,6 +157,7 @@ func (a *Agent) heardPermitAsk(from partmap.NodeID, q *permitAsk) {
 	}
 	if q.Poll {
 		a.giveWord(from, q)
+		a.askPoller(from, a.host.Now())
 	}
 }
 

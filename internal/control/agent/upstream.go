@@ -16,6 +16,8 @@ type subscriber struct {
 	upstream   *contact
 	upstreamAt host.Instant // when the upstream last knew of a controller
 	leaderAt   host.Instant // when this node last followed a Raft leader
+	former     *contact     // the upstream that it last gave up
+	chosenAt   host.Instant // and when
 	// When the upstream was last compared with the other voters, and in which map.
 	reviewedAt host.Instant
 	reviewed   uint64
@@ -55,10 +57,37 @@ func (a *Agent) subscribe(leader partmap.NodeID, now host.Instant) partmap.NodeI
 			return 0
 		}
 	}
+	if a.bearsWith(old, now) {
+		return a.awaitUpstream(now)
+	}
 	if now.Sub(a.upstreamAt) >= a.Timing.Beat {
 		a.chooseUpstream(now)
 	}
 	return 0
+}
+
+// awaitUpstream returns the controller that a new upstream has named, however late. If the former one names it first,
+// the node goes back to that.
+func (a *Agent) awaitUpstream(now host.Instant) partmap.NodeID {
+	for _, p := range [...]*contact{a.upstream, a.former} {
+		if p == nil || p.lastAt <= a.chosenAt || p.last.Controller == 0 || p.last.Controller == a.self.Node {
+			continue
+		}
+		if p != a.upstream {
+			a.setUpstream(p.id, now)
+		}
+		return p.last.Controller
+	}
+	return 0
+}
+
+// bearsWith reports that a new upstream gets more time, since heartbeats meet delays. It takes two handshakes, which on
+// starved machines outlast the timeout. Among many voters the next would be a stranger too, and so on for ever.
+func (a *Agent) bearsWith(upstream *contact, now host.Instant) bool {
+	if upstream == nil || upstream.Refused() || a.view().Node(upstream.id) == nil {
+		return false
+	}
+	return now.Sub(a.chosenAt) < a.strain()
 }
 
 // upstreams lists the other voters, and those of them that seem to be up.
@@ -91,6 +120,7 @@ func (a *Agent) chooseUpstream(now host.Instant) {
 	}
 	// Choosing the same one again would send it a heartbeat each time, and it may be silent only because it gets too many.
 	if id := up[a.host.Random()%uint64(len(up))]; a.upstream == nil || a.upstream.id != id {
+		a.former, a.chosenAt = a.upstream, now
 		a.setUpstream(id, now)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/cluster/timing"
 	"example.com/baton/internal/platform/host"
 )
 
@@ -55,7 +56,7 @@ func (g *Group) date(m *pb.Message, wrapped *Message) {
 			b.term, b.doubted = m.GetTerm(), false
 			b.start(spreading, now)
 		}
-		wrapped.Asked, b.againAt = b.asked, now.Add(g.Timing.Candidacy/4)
+		wrapped.Asked, b.againAt = b.asked, now.Add(timing.BySize(g.Timing.Candidacy/4, g.voters))
 	case pb.MsgVoteResp:
 		wrapped.Asked = g.ballot.requests[partmap.NodeID(m.GetTo())]
 	}

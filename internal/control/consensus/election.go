@@ -10,6 +10,7 @@ import (
 
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/cluster/timing"
 	"example.com/baton/internal/platform/host"
 )
 
@@ -18,6 +19,8 @@ const (
 	// busiestGroup is the most voters that get heartbeats at the full rate. A larger group gets no more in total, so
 	// each voter waits longer.
 	busiestGroup = 60
+	// scatter sends neighbouring numbers far apart, and no two to one place. It is 2³² over the golden ratio.
+	scatter = 0x9e3779b9
 )
 
 // election decides when to campaign. The library's random timer would split the votes of 60 nodes, so voters stand in
@@ -29,6 +32,7 @@ type election struct {
 	campaignAt  host.Instant
 	attempts    int
 	yielded     bool         // it has let another go first since it last stood
+	rivalAt     host.Instant // when it last heard another candidate
 	unhurriedAt host.Instant // when the disk last had nothing to write
 	tickAt      host.Instant
 
@@ -51,15 +55,19 @@ func (g *Group) patience() time.Duration {
 // timeout is how long a node may keep something waiting, by what this one has measured.
 func (g *Group) timeout() time.Duration { return max(g.Timeout, g.Timing.Timeout) }
 
-// bySize scales a duration for a large group, whose messages take long to go round, and whose elections cost more.
-func bySize(d time.Duration, voters int) time.Duration {
-	const fewVoters = 16
-	return d * time.Duration(max(voters, fewVoters)) / fewVoters
-}
-
 // stagger separates candidacies by enough for one to reach all the voters, as far as measured delays tell.
 func (g *Group) stagger(voters int) time.Duration {
-	return min(bySize(g.timeout()/10, voters), g.Timing.Stagger)
+	return min(timing.BySize(g.timeout()/10, voters), g.Timing.Stagger)
+}
+
+// turns is how long so many candidacies take. In a large group each dials every voter, and is dialled back. If the first
+// have not won yet, they are more likely slow than dead, and more candidates would slow them further. So the gaps grow.
+func (g *Group) turns(candidacies, voters int) (wait time.Duration) {
+	first, longest := timing.BySize(g.timeout()/10, voters), timing.BySize(g.stagger(voters), voters)
+	for i := range time.Duration(candidacies) {
+		wait += min((i+1)*first, longest)
+	}
+	return wait
 }
 
 // allowedSilence is how long the leader may be silent before this node stands, unless it has other reasons to.
@@ -108,6 +116,9 @@ func (g *Group) turn() (wait time.Duration, voters int) {
 	}
 	place := func(id partmap.NodeID) uint64 {
 		place := uint64(id - g.leader) // unsigned, so it wraps round
+		if g.voters > timing.Few {     // neighbours in that order tend to fail together, and here each lost turn is long
+			place = uint64(uint32(place) * scatter)
+		}
 		if n := m.Node(id); n != nil && n.Slow != admin.KeepsUp {
 			return place + 2<<32
 		} else if !near[id] {
@@ -124,7 +135,7 @@ func (g *Group) turn() (wait time.Duration, voters int) {
 		}
 	}
 	stagger := g.stagger(voters)
-	if wait = time.Duration(rank)*stagger + stagger/10; g.leader == g.Self.Node {
+	if wait = g.turns(rank, voters) + stagger/10; g.leader == g.Self.Node {
 		wait += stagger / 2 // its successor has the same rank
 	}
 	return wait, voters
@@ -162,12 +173,20 @@ func (g *Group) runElection(now host.Instant) host.Instant {
 	}
 	if now >= g.campaignAt {
 		_, voters := g.turn()
-		g.campaignAt, g.yielded = now.Add(time.Duration(max(voters, 3))*g.stagger(voters)), false
-		if g.current != nil && !g.last().behind(g.floor) {
+		g.campaignAt, g.yielded = now.Add(g.turns(max(voters, 3), voters)), false
+		passes := g.passesTurn(now)
+		if g.current != nil && !g.last().behind(g.floor) && !passes {
 			_ = g.raft.Campaign()
 		}
 	}
 	return min(g.campaignAt, g.askAgain(now))
+}
+
+// passesTurn mostly leaves starved voters to the candidate that they are busy with. Some stand all the same, since that
+// one may be unable to win.
+func (g *Group) passesTurn(now host.Instant) bool {
+	const oneIn = 8
+	return now.Sub(g.rivalAt) < timing.Strain(g.timeout()-g.Timing.Timeout, g.voters)/2 && g.Host.Random()%oneIn != 0
 }
 
 func (g *Group) stepElection(m *pb.Message, wrapped *Message, now host.Instant) {
@@ -192,11 +211,11 @@ func (g *Group) stepElection(m *pb.Message, wrapped *Message, now host.Instant) 
 	}
 	if after.Lead == raft.None && after.GetVote() != raft.None && (after.GetVote() != before.GetVote() || after.GetTerm() != before.GetTerm()) {
 		// An election is under way. Give it the time that measured delays call for, and more each time.
-		wait, _ := g.turn()
+		wait, voters := g.turn()
 		if g.vacantAt == 0 {
 			g.vacantAt = now
 		}
-		backoff := min(max(g.patience()/4, g.timeout())<<min(g.attempts, 5), g.Timing.Candidacy)
+		backoff := min(max(g.patience()/4, g.timeout())<<min(g.attempts, 5), timing.BySize(g.Timing.Candidacy, voters))
 		if g.attempts > 0 { // voters that count from different leaders can share a turn, and would split the votes for ever
 			wait += time.Duration(g.Host.Random() % uint64(backoff/2))
 		}
@@ -213,8 +232,9 @@ func fromLeader(m *pb.Message) bool {
 // instance by a write that waits for it. So this voter gives up its leader too, once a heartbeat is overdue and most of
 // a timeout has passed. It also lets the candidate go first, but only once, since it may be one that cannot win.
 func (g *Group) heardCandidate(m *pb.Message, state raft.StateType, now host.Instant) {
+	g.rivalAt = now
 	overdue := max(g.patience()/ticksPerTimeout+g.timeout()/4, g.timeout()*3/4)
-	if state == raft.StateFollower && now.Sub(g.heardAt) > min(bySize(overdue, g.voters), g.allowedSilence()*3/4)+2*g.slowness(now) {
+	if state == raft.StateFollower && now.Sub(g.heardAt) > min(timing.BySize(overdue, g.voters), g.allowedSilence()*3/4)+2*g.slowness(now) {
 		_ = g.raft.ForgetLeader()
 	}
 	if g.Leader() == 0 && !g.yielded && !(position{m.GetLogTerm(), m.GetIndex()}).behind(g.last()) {

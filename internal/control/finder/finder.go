@@ -35,6 +35,7 @@ import (
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/cluster/peer"
+	"example.com/baton/internal/cluster/timing"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 )
@@ -295,12 +296,22 @@ func (f *Finder) search(now host.Instant) {
 	case f.Led():
 		f.lostAt, f.searchAt = 0, now.Add(firstSearch)
 	case f.lostAt == 0:
-		f.lostAt, f.searchAt = now, now.Add(firstSearch)
+		f.lostAt, f.searchAt = now, now.Add(firstSearch+f.spread())
 	case now >= f.searchAt:
 		f.ask([]string{f.pick(f.Seeds()), f.pick(f.voterAddrs()), f.pick(f.addrs())}, "", now)
-		f.searchAt = now.Add(min(max(now.Sub(f.lostAt)/8, askInterval), slowestSearch))
+		f.searchAt = now.Add(min(max(now.Sub(f.lostAt)/8, askInterval), slowestSearch) + f.spread())
 	}
-	f.task.RunBy(f.searchAt)
+	f.task.RunBy(min(f.searchAt, now.Add(slowestSearch)))
+}
+
+// spread is a further wait between searches, which grows with the cluster. All nodes lose the controller together, and
+// each question takes a new connection. So a large cluster asks its seeds no more often than a small one.
+func (f *Finder) spread() time.Duration {
+	mean := timing.BySize(firstSearch, len(f.Map().Nodes)) - firstSearch
+	if mean == 0 {
+		return 0
+	}
+	return time.Duration(f.host.Random() % uint64(2*mean))
 }
 
 // pick returns one of the addresses at random, or "".

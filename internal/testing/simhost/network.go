@@ -48,7 +48,9 @@ func (l *link) latency() time.Duration {
 // Port is a way onto the network that takes one packet at a time, in or out. Machines may share one.
 type Port struct {
 	PerPacket time.Duration
-	freeAt    time.Duration
+	// PerHandshake, unless it is zero, makes the machine's connections exposed. Encrypting one holds the port up for that long.
+	PerHandshake time.Duration
+	freeAt       time.Duration
 }
 
 // pass queues a packet, and returns how long until it is through.
@@ -56,7 +58,11 @@ func (p *Port) pass(now time.Duration) time.Duration {
 	if p == nil {
 		return 0
 	}
-	p.freeAt = max(p.freeAt, now) + p.PerPacket
+	return p.hold(p.PerPacket, now)
+}
+
+func (p *Port) hold(d, now time.Duration) time.Duration {
+	p.freeAt = max(p.freeAt, now) + d
 	return p.freeAt - now
 }
 
@@ -166,7 +172,7 @@ func (l *listener) Accept() (host.Conn, error) {
 	}
 	e := l.backlog[0]
 	l.backlog = l.backlog[1:]
-	return &conn{endpoint: e, timeout: host.Forever}, nil
+	return newConn(e), nil
 }
 
 func (l *listener) Close() error {
@@ -189,7 +195,7 @@ func (p *Process) Dial(addr string, timeout time.Duration) (host.Conn, error) {
 	if err != nil {
 		return nil, fmt.Errorf("dial %s: %w", addr, err)
 	}
-	return &conn{endpoint: e, timeout: host.Forever}, nil
+	return newConn(e), nil
 }
 
 func (p *Process) connect(addr string, deadline host.Instant) (*endpoint, error) {

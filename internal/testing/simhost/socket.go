@@ -12,6 +12,12 @@ import (
 type conn struct {
 	endpoint *endpoint
 	timeout  time.Duration
+	exposed  bool
+}
+
+func newConn(e *endpoint) *conn {
+	port := e.process.machine.Port
+	return &conn{endpoint: e, timeout: host.Forever, exposed: port != nil && port.PerHandshake > 0}
 }
 
 func (c *conn) SetTimeout(d time.Duration) { c.timeout = d }
