@@ -156,6 +156,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [slowest-request](slowest-request.md): Timing the slowest request of a whole load through a failure
 - [timing-outages](timing-outages.md): Timing a partition's outage from outside
 - [fleet](fleet.md): What runs on 60 and 1,000 nodes taught
+- [large-cluster-outage](large-cluster-outage.md): Why a hundred starved voters elected nobody, and how they take turns
 - [baseline](baseline.md): The first version that ran, 32ba10a, and its figures
 - [figures-at-679f921](figures-at-679f921.md): All the measured figures of the first release
 - [figures-of-earlier-fleets](figures-of-earlier-fleets.md): Sixty machines and a thousand nodes before format level 4, and nine beside Valkey
