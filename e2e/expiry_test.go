@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -41,7 +42,7 @@ func (d *depot) setUntil(prefix string, keys int, deadline time.Time) {
 
 func TestUnreadHoldsExpireOnceEvenIfTheirActiveDies(t *testing.T) {
 	const holds = 1000
-	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 16})
+	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 16, Flags: []string{testcluster.PatientFlag}})
 	d.set("session:", 50_000, 50_000, 256)
 	m := d.follow(changes.Config{From: changes.Now})
 	deadline := time.Now().Add(3 * time.Second)
@@ -53,10 +54,11 @@ func TestUnreadHoldsExpireOnceEvenIfTheirActiveDies(t *testing.T) {
 
 func TestMassExpiryLeavesWritesRunning(t *testing.T) {
 	const keys = 200_000
-	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 16})
+	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 16, Flags: []string{testcluster.PatientFlag}})
 	m := d.follow(changes.Config{From: changes.Now, Prefixes: []string{"mass:"}})
 	deadline := time.Now().Add(10 * time.Second)
-	d.setUntil("mass:", keys, deadline)
+	// A node logs only so many bytes of expiries for each sync. So long keys take dozens of syncs, however fast the machine.
+	d.setUntil("mass:"+strings.Repeat("x", 100), keys, deadline)
 	time.Sleep(time.Until(deadline))
 	// Writes that queued behind the expiry would all finish after it.
 	amid := 0
@@ -68,7 +70,7 @@ func TestMassExpiryLeavesWritesRunning(t *testing.T) {
 			amid++
 		}
 	}
-	if m.awaitExpiries(keys); amid < 3 {
+	if m.awaitExpiries(keys); amid < 8 {
 		t.Errorf("%d writes were saved while the keys expired", amid)
 	}
 }
