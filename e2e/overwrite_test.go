@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/testing/testcluster"
 	"example.com/baton/internal/testing/testcluster/wire"
 )
@@ -19,7 +18,9 @@ func TestFollowGetsAnOverwriteOrAPutInItsPlace(t *testing.T) {
 			conn.Want("+OK", "SET", "filler", filler)
 		}
 	}
-	o.await("the trims are over", func(s *admin.Status) bool { return s.Nodes[0].HistoryBytes <= 32<<20 })
+	c.Node(0).Flags = []string{"--history-budget", "8GiB"} // or what is still in the journal could cause another trim
+	o.bounce(0)
+	conn = wire.Dial(t, c.Node(0).Addr, 3)
 	conn.Pipeline([]string{"MULTI"}, []string{"APPEND", "log", "end"}, []string{"SETRANGE", "log", "1", "y"}, []string{"DEL", "log"}, []string{"EXEC"})
 
 	o.says(`overwrite "log" at 20000 "end"\n.*overwrite "log" at 1 "y"\n.*delete "log"`, "follow", "--until", "now", "--prefix", "log", "--accept", "overwrite")
