@@ -19,10 +19,11 @@ func TestAScriptTrimsAMillionJobsThroughAGateway(t *testing.T) {
 		completed = "{bull:mail}:completed"
 	)
 	c := wire.New(t)
-	direct := c.Dial(completed)
+	filler := wire.Dial(t, succeeds(c.StartGateway(t.Context(), "--timeout", "1m"))(t).Addr, 2)
 	for from := 0; from < 1_000_000; from += 50_000 {
-		direct.Want(":1", "EVAL", fill, "1", completed, strconv.Itoa(from))
+		filler.Want(":1", "EVAL", fill, "1", completed, strconv.Itoa(from))
 	}
+	c.Must(c.WaitSettled(t.Context()))
 	epoch := c.Partition(completed).Epoch
 	conn := wire.Dial(t, succeeds(c.StartGateway(t.Context()))(t).Addr, 2)
 	conn.Want(":999000", "EVAL", trim, "1", completed)
