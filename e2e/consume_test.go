@@ -55,7 +55,9 @@ func TestConsumersThroughGatewaysGetEveryChangeInOrderWhileAllFail(t *testing.T)
 		})
 	}
 	killing, spare := context.WithCancel(ctx)
+	spared := make(chan struct{})
 	running.Go(func() {
+		defer close(spared)
 		for client.Pause(killing, time.Second+rand.N(2*time.Second)) == nil {
 			if err := gateways[rand.IntN(2)].Restart(d.ctx); err != nil {
 				t.Error(err)
@@ -64,6 +66,7 @@ func TestConsumersThroughGatewaysGetEveryChangeInOrderWhileAllFail(t *testing.T)
 	})
 	want := d.writeThroughFaults(*sinkFaults)
 	spare()
+	<-spared
 	d.wantDelivery("the clients", stored.read, want)
 	for _, text := range []string{`"type":"rejoin"`, `"reason":"epoch-changed"`, `"token":`} {
 		if !strings.Contains(string(stored.read()), text) {

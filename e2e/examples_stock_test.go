@@ -16,7 +16,7 @@ import (
 )
 
 func TestPythonAndJavaScriptConsumersGetEveryChangeInOrder(t *testing.T) {
-	npm := exec.Command("npm", "ci", "--prefix", "../examples/follow-js")
+	npm := exec.Command("npm", "ci", "--prefix", "../examples/follow-js", "--prefer-offline", "--no-audit", "--no-fund")
 	if out, err := npm.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
