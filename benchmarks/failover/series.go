@@ -13,6 +13,7 @@ import (
 	"example.com/baton/benchmarks/rig"
 	"example.com/baton/internal/cli/bench"
 	"example.com/baton/internal/cli/bench/load"
+	"example.com/baton/internal/platform/tryout"
 )
 
 // A series is all the trials on one cluster.
@@ -51,7 +52,7 @@ func (s *series) run(ctx context.Context, events []event) (err error) {
 			continue
 		}
 		for i := range e.trials() {
-			if i%*calmEvery == 0 {
+			if (i+1)%*calmEvery == 0 {
 				err = s.try(ctx, &calm)
 			}
 			if err == nil {
@@ -70,7 +71,7 @@ func (s *series) run(ctx context.Context, events []event) (err error) {
 }
 
 func (s *series) try(ctx context.Context, e *event) error {
-	t := &trial{series: s, event: e}
+	t, switches := &trial{series: s, event: e}, tryout.Next(e.name)
 	if err := t.run(ctx); err != nil {
 		return err
 	}
@@ -79,6 +80,10 @@ func (s *series) try(ctx context.Context, e *event) error {
 		return err
 	}
 	s.results = append(s.results, r)
+	if r.Stages != nil {
+		rig.Logf("@%.1s %d %.0f %.0f %.1f %.0f %.1f %.1f %.1f", e.name, switches, r.Fault.Request, r.Fault.Stream,
+			r.Stages.Serving-r.Stages.Mapped, r.Stages.Filling, r.P99Before, r.P99After, r.TwoCopies)
+	}
 	rig.Logf("%s, %s", s.system.Name, r)
 	if *timelines == "all" || *timelines == "misses" && !r.met() {
 		for _, line := range r.Timeline {
