@@ -13,7 +13,6 @@ import (
 	"example.com/baton/benchmarks/rig"
 	"example.com/baton/internal/cli/bench"
 	"example.com/baton/internal/cli/bench/load"
-	"example.com/baton/internal/platform/tryout"
 )
 
 // A series is all the trials on one cluster.
@@ -52,7 +51,7 @@ func (s *series) run(ctx context.Context, events []event) (err error) {
 			continue
 		}
 		for i := range e.trials() {
-			if (i+1)%*calmEvery == 0 {
+			if i%*calmEvery == 0 {
 				err = s.try(ctx, &calm)
 			}
 			if err == nil {
@@ -71,7 +70,7 @@ func (s *series) run(ctx context.Context, events []event) (err error) {
 }
 
 func (s *series) try(ctx context.Context, e *event) error {
-	t, switches := &trial{series: s, event: e}, tryout.Next(e.name)
+	t := &trial{series: s, event: e}
 	if err := t.run(ctx); err != nil {
 		return err
 	}
@@ -80,10 +79,6 @@ func (s *series) try(ctx context.Context, e *event) error {
 		return err
 	}
 	s.results = append(s.results, r)
-	if r.Stages != nil {
-		rig.Logf("@%.1s %d %.0f %.0f %.1f %.0f %.1f %.1f %.1f", e.name, switches, r.Fault.Request, r.Fault.Stream,
-			r.Stages.Serving-r.Stages.Mapped, r.Stages.Filling, r.P99Before, r.P99After, r.TwoCopies)
-	}
 	rig.Logf("%s, %s", s.system.Name, r)
 	if *timelines == "all" || *timelines == "misses" && !r.met() {
 		for _, line := range r.Timeline {

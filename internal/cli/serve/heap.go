@@ -8,8 +8,6 @@ import (
 	"runtime/metrics"
 	"sync/atomic"
 	"time"
-
-	"example.com/baton/internal/platform/tryout"
 )
 
 // heapTarget is the memory within which the collector tries to keep the runtime. Keys and values lie outside that.
@@ -106,9 +104,6 @@ func tendHeap(ctx context.Context, pages *hugePages) {
 // one is buffers, which cost the collector little, and every byte that a stalled consumer pins would cost two.
 func garbagePercent(live uint64) uint64 {
 	const garbageBytes, step = 96 << 20, 25 // in steps, since a change stops the world
-	if tryout.On(tryout.MoreGarbage) {
-		return 400
-	}
 	return min(max(100*garbageBytes/max(live, 1)/step*step, 50), 100)
 }
 

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/platform/tryout"
 )
 
 // A node sends and takes at most one in so many of the partitions at a time, for a move and for healing.
@@ -28,11 +27,7 @@ func (d *draft) mayFill(from, to partmap.NodeID, heals bool) bool {
 		return false
 	}
 	if d.filling == nil {
-		wave := d.Timing.Wave
-		if tryout.On(tryout.SmallWaves) {
-			wave /= 4
-		}
-		if due := d.waveAt.Add(wave); d.now < due {
+		if due := d.waveAt.Add(d.Timing.Wave); d.now < due {
 			d.again = min(d.again, due)
 			return false
 		}
@@ -51,9 +46,6 @@ func (d *draft) mayFill(from, to partmap.NodeID, heals bool) bool {
 	most := max(8, d.m.Partitions/moveShare)
 	if heals {
 		most = max(64, d.m.Partitions/healShare)
-		if tryout.On(tryout.SmallWaves) {
-			most /= 4
-		}
 	}
 	if d.filling[from] >= most || d.filling[to] >= most {
 		return false

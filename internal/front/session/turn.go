@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/baton/internal/front/exec"
-	"example.com/baton/internal/platform/tryout"
 	"example.com/baton/internal/replica/partition"
 )
 
@@ -112,7 +111,7 @@ func (s *session) turnIsOver(ran int) bool {
 	if !s.TurnIsOver(ran) {
 		return false
 	}
-	if tryout.On(tryout.ShortTurns) || s.link == nil || ran == exec.TurnCommands {
+	if s.link == nil || ran == exec.TurnCommands {
 		return true
 	}
 	return s.Host.Now().Sub(s.Request.Now) >= min(s.Request.Now.Sub(s.PipelineCame())/shareOfBacklog, longest)

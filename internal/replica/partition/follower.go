@@ -6,7 +6,6 @@ import (
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
-	"example.com/baton/internal/platform/tryout"
 	"example.com/baton/internal/replica/files"
 	"example.com/baton/internal/replica/log"
 	"example.com/baton/internal/storage/frame"
@@ -88,7 +87,7 @@ func (f *Follower) pull(out []byte, now host.Instant) []byte {
 	c := f.copy
 	c.lock()
 	o, catchesUp := f.outlet, c.lead == f.lead && f.state == live && !f.required
-	if catchesUp && (o.catchingUp >= catchUpBytes || tryout.On(tryout.SmallCatchUp) && o.catchingUp >= 48<<10) {
+	if catchesUp && o.catchingUp >= catchUpBytes {
 		c.unlock()
 		o.held = append(o.held, f) // it stays listed
 		return out

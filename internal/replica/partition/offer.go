@@ -5,7 +5,6 @@ import (
 
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
-	"example.com/baton/internal/platform/tryout"
 	"example.com/baton/internal/replica/log"
 	"example.com/baton/internal/storage/record"
 )
@@ -25,7 +24,7 @@ const offerBytes = log.MaxChunkBytes
 
 // offerEpoch has the members sent an Offer in place of their Open.
 func (c *Copy) offerEpoch() {
-	if tryout.On(tryout.NoOffers) || c.formatLevel() < format.Level4 || c.log.BytesAfter(c.log.Saved, offerBytes) >= offerBytes {
+	if c.formatLevel() < format.Level4 || c.log.BytesAfter(c.log.Saved, offerBytes) >= offerBytes {
 		return
 	}
 	for _, f := range c.lead.required {

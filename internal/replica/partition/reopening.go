@@ -6,7 +6,6 @@ import (
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/platform/host"
-	"example.com/baton/internal/platform/tryout"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -32,9 +31,6 @@ func (t *Table) putOffStreams(m *partmap.Map, changed []record.PartitionID, now 
 		if c := t.slots[p].Load(); c != nil && next.Cause == partmap.Shrink {
 			heldSince = min(heldSince, c.heldSince())
 		}
-	}
-	if tryout.On(tryout.LongStreamDelay) {
-		heldSince = 0
 	}
 	if led >= manyEpochs {
 		t.env.reopenAt.Store(int64(now.Add(min(leastReopenDelay+now.Sub(heldSince)/2, mostReopenDelay))))
