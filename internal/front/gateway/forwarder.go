@@ -23,7 +23,7 @@ type Forwarder struct{ port *port }
 // StartForwarder returns one that knows the scripts of its node. h must dial connections that need no login.
 func StartForwarder(h host.Host, cfg Config, scripts *script.Cache) (*Forwarder, error) {
 	cfg.fillDefaults()
-	g := &Gateway{cfg: cfg, host: h, inNode: true, forwards: true, scripts: scripts, uploads: allowance.New(cfg.BufferBytes)}
+	g := &Gateway{cfg: cfg, host: h, inNode: true, scripts: scripts, uploads: allowance.New(cfg.BufferBytes)}
 	g.budget.limit = cfg.BufferBytes
 	g.roster.SetLimit(math.MaxInt) // the node bounds its sessions
 	g.cluster.start(cfg.Nodes)
@@ -56,12 +56,12 @@ func (f *Forwarder) Serve(end *loop.PipeEnd, state *command.Client, password str
 	})
 }
 
-// mostEagerLinks is the size of cluster above which a forwarder dials a node only once it has a request for it. Every
-// node has a forwarder, and one wave of role changes can start them all. A thousand would dial a million links, whose
+// mostEagerLinks is the size of cluster above which a forwarder or courier dials a node only once it needs it. Every
+// node has both, and one wave of role changes or messages can start them all. A thousand would dial a million links, whose
 // handshakes keep the voters from hearing each other. Its own node is a seed, so it still follows the map.
 const mostEagerLinks = 16
 
-// demand says whether a request has wanted a link since that last failed.
+// demand says whether a request or a feed has wanted a link since that last failed.
 type demand uint8
 
 const (
@@ -71,7 +71,7 @@ const (
 )
 
 func (l *link) mayLieDormant() bool {
-	return l.account.forwards && len(l.account.links) > mostEagerLinks && !l.seed && l.demand != asked
+	return l.account.inNode && len(l.account.links) > mostEagerLinks && !l.seed && l.standbyFor == 0 && l.demand != asked
 }
 
 func (l *link) noteDemand() {

@@ -110,7 +110,6 @@ type Gateway struct {
 	listeners []host.Listener
 	workers   []*worker
 	inNode    bool // it is a courier or a forwarder
-	forwards  bool // it is the latter
 
 	cluster  ownCluster
 	scripts  *script.Cache

@@ -184,7 +184,7 @@ func (l *link) fail(why error) {
 			q.loseSendings(causeLink)
 		}
 	}
-	if a.forwards && len(a.waitingFor(l)) == 0 {
+	if a.inNode && a.listener == nil && len(a.waitingFor(l)) == 0 {
 		l.demand = unasked
 	}
 	a.listener.lostLink(l)

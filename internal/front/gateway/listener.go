@@ -189,6 +189,7 @@ func (l *listener) run() {
 			f.place.Record = max(f.place.Record, 1)
 			f.answer(l.serial)
 		case !q.link.up:
+			q.link.noteDemand()
 		case a.now < f.retryAt:
 			l.task.RunBy(f.retryAt)
 		case f.tag == 0 || f.owed:
