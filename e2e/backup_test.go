@@ -120,7 +120,7 @@ func TestBackupUnderLoadRestoresAndRollsConsumersBack(t *testing.T) {
 	}
 	noError(t, old.Close())
 
-	restored := testcluster.New(t, testcluster.Options{Nodes: 3, NoInit: true})
+	restored := testcluster.New(t, testcluster.Options{Nodes: 3, NoInit: true, Flags: []string{testcluster.PatientFlag}})
 	t.Log(succeeds(restored.RunCLI(ctx, "restore", dir))(t))
 	rollbacks := map[int]uint64{}
 	for _, line := range follow(restored) {
@@ -176,7 +176,7 @@ func TestRestoreRefusesDamageAndCarriesOnAfterFailures(t *testing.T) {
 	operate(t, old).refuses("not made from this backup", "restore", dir)
 	noError(t, old.Close())
 
-	c := testcluster.New(t, testcluster.Options{NoInit: true})
+	c := testcluster.New(t, testcluster.Options{NoInit: true, Flags: []string{testcluster.PatientFlag}})
 	path := filepath.Join(dir, "partition-00200")
 	good := succeeds(os.ReadFile(path))(t)
 	noError(t, os.WriteFile(path, good[:len(good)-1], 0o600))

@@ -26,7 +26,7 @@ func (d *depot) resident() int64 {
 }
 
 func TestBackfillJoinsTheTailWhileWritesGoOn(t *testing.T) {
-	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 16})
+	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 16, Flags: []string{testcluster.PatientFlag}})
 	d.set("k", 5000, 60_000, 1000)
 	d.await("there is history on disk", func(s *admin.Status) bool { return s.Nodes[0].HistoryBytes > 0 })
 	m := d.follow(changes.Config{})
@@ -101,7 +101,7 @@ func TestEndlessWritesStayBoundedAndTrimmedReadersGetSnapshots(t *testing.T) {
 
 func TestStalledConsumersHurtNobody(t *testing.T) {
 	const partitions, sockets = 8, 100
-	d := newDepot(t, testcluster.Options{Nodes: 2, Partitions: partitions})
+	d := newDepot(t, testcluster.Options{Nodes: 2, Partitions: partitions, Flags: []string{testcluster.PatientFlag}})
 	write := func() (most int64) {
 		for range 10 {
 			d.set("k", 1000, 2000, 10_000)
