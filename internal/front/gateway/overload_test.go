@@ -48,7 +48,9 @@ func (t *tally) take(c *conn, sent time.Duration) {
 }
 
 // offer has 64 connections each send so many increments in each tenth of a second, without waiting for the replies.
-func (w *world) offer(counts []int) *tally {
+func (w *world) offer(counts []int) *tally { return w.offerEach(increment, counts) }
+
+func (w *world) offerEach(command string, counts []int) *tally {
 	t := &tally{of: map[string]int{}}
 	for i := range 64 {
 		c, began := w.dial(), w.Now()+time.Duration(i)*ms
@@ -60,7 +62,7 @@ func (w *world) offer(counts []int) *tally {
 		w.clients.Go(func() {
 			for _, at := range sent {
 				w.clients.Sleep(max(at-w.Now(), 0))
-				c.send(increment)
+				c.send(command)
 			}
 		})
 		w.clients.Go(func() {
@@ -94,6 +96,38 @@ func TestASurgeIsRefusedOnlyWhileItLastsAndOnlyToThoseWhoCauseIt(t *testing.T) {
 	}
 	if got.lastTrouble > ends+time.Second {
 		t.Errorf("the trouble outlasted the surge by %v", got.lastTrouble-ends)
+	}
+}
+
+func TestASurgeOfMessagesLeavesNoneInDoubt(t *testing.T) {
+	w := newNarrowWorld(t)
+	w.surgeOf("PUBLISH a "+strings.Repeat("m", 1000), 8000)
+}
+
+// Here the narrow link is that by which the channel's home answers the scripts' node, about 1,800 times a second.
+func TestASurgeOfScriptsThatPublishGoesAtThePaceOfTheirMessages(t *testing.T) {
+	w := newWorld(t, gateway.Config{RefuseAfter: gateway.DefaultRefuseAfter})
+	channel := w.keyApartFrom("a")
+	active, home := w.active("a"), w.active(channel)
+	w.SocketBytes, w.ShortIO = 4<<10, 0
+	w.Slow(home, active, 20*ms, 0)
+	w.surgeOf("EVAL return~redis.call('PUBLISH',ARGV[1],'hello') 1 a "+channel, 5000)
+}
+
+// surgeOf offers several times what can be served of a command for 3 s, while another client writes to key a's partition.
+func (w *world) surgeOf(command string, leastServed int) {
+	other, ends := w.dial(), w.Now()+3*time.Second
+	got := w.offerEach(command, slices.Repeat([]int{20}, 30))
+	for i := 1; w.Now() < ends; i++ {
+		began := w.Now()
+		if other.says("INCR {a}other", fmt.Sprint(":", i)); w.Now()-began > gateway.DefaultTimeout/3 {
+			w.t.Errorf("another client of that partition waited %v", w.Now()-began)
+			break
+		}
+	}
+	w.await(func() bool { return got.unanswered == 0 })
+	if len(got.of) != 2 || got.of["UNAVAILABLE"] == 0 || got.of["served"] < leastServed {
+		w.t.Errorf("the replies are %v", got.of)
 	}
 }
 

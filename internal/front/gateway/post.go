@@ -63,7 +63,8 @@ func (a *account) post(mail pubsub.Mail, owed bool, done func(outcome []byte)) {
 		p.verb = once.Post
 	}
 	for m, args := range mail.All() {
-		q := a.queueFor(pubsub.Home(m.Sharded, m.Channel))
+		home := pubsub.Home(m.Sharded, m.Channel)
+		q := a.queueFor(home)
 		if q.letters.jammed(a.host) {
 			p.left++
 			p.take([]byte("-" + errUnavailable + "\r\n"))
@@ -71,6 +72,8 @@ func (a *account) post(mail pubsub.Mail, owed bool, done func(outcome []byte)) {
 		}
 		r := a.newRequest(once.Write)
 		r.buf, r.args = host.AppendLong(once.AppendNumber(r.buf, 3), args), 4
+		r.kind = kindOf(home, true)
+		q.load(r, a.weigh(r.kind, len(r.buf)))
 		q.addLetter(r, p)
 	}
 	p.take(nil)

@@ -74,6 +74,11 @@ func (a *account) publishing() publishing {
 	return mails
 }
 
+// mayMail reports whether a command starts a transaction or script that may publish.
+func (c *client) mayMail(st *step) bool {
+	return st.mayPublish && !st.spec.Publishes() || c.multi.Open() && c.multi.request.mayPublish
+}
+
 // awaitsOtherWays reports whether a request that may publish must wait before it goes to a queue, and if so holds the
 // client's input.
 func (c *client) awaitsOtherWays(q *queue) bool {
@@ -113,6 +118,9 @@ func (q *queue) takeReceipt(r *request, answer []byte) {
 		return
 	}
 	r.sending = &sending{way: q.way(), reply: bytes.Clone(reply)}
+	if r.weight < heavyWeight { // a link's window must not wait for a home
+		q.load(r, r.weight)
+	}
 	end := c.endOf(r)
 	q.inquire(receipt, func() { end(posted) })
 }
@@ -230,7 +238,10 @@ func (c *client) abandonSending(r *request) {
 
 func (c *client) endSending(r *request, outcome *[]byte) {
 	reply := ReplyAfter(r.sending.reply, outcome)
-	r.sending = nil
+	if r.sending = nil; outcome != nil {
+		c.worker.noteAnswer(r, len(reply))
+	}
+	c.worker.unload(r)
 	if c.lastPosted == r {
 		c.lastPosted = nil
 	}

@@ -60,6 +60,7 @@ type queue struct {
 	sentIn      uint64 // of its last sending
 	twins       twins
 	light       window
+	mailing     window
 	lanes       lanes // for the crossings that have their home here
 	letters     letters
 	waiters     map[uint64]*blockedPop // that have a place on the node, by tag
@@ -85,6 +86,8 @@ type queue struct {
 	setback    setback
 	answeredAt host.Instant
 	pause      time.Duration // the last, or 0 if there has been an answer since
+	// strainedUntil is a timeout after its requests were last found too slow (recall.go).
+	strainedUntil host.Instant
 
 	task              *loop.Task
 	resumeAt, floorAt host.Instant // or 0
@@ -345,7 +348,9 @@ func (q *queue) finish(r *request, a *once.Answer) {
 		q.account.excuse(q.account.now.Sub(r.due) + q.account.cfg.Timeout)
 		q.upset = false
 	}
-	q.account.noteAnswer(r, len(reply))
+	if a.Status != once.Mailed || r.window != &q.mailing { // or it has yet to get through
+		q.account.noteAnswer(r, len(reply))
+	}
 	q.remove(r)
 	if q.diskFull = q.diskFull && r.verb == once.Read && q.head != nil; !q.diskFull {
 		q.late, q.pause, q.answeredAt, q.lackRoom = false, 0, q.account.now, nil

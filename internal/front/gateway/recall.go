@@ -229,8 +229,8 @@ func (q *queue) passThoseThatAwaitLoans(void bool) {
 // doubt. None has a number.
 func (q *queue) refuseTheLate() {
 	w := q.account.worker
-	if refused := q.refuseWithin(w.answerTime(), errOverloaded); refused || w.now < q.light.strainedUntil {
-		q.light.strainedUntil = w.now.Add(w.cfg.Timeout)
+	if refused := q.refuseWithin(w.answerTime(), errOverloaded); refused || w.now < q.strainedUntil {
+		q.strainedUntil = w.now.Add(w.cfg.Timeout)
 	}
 }
 

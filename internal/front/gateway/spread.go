@@ -40,7 +40,7 @@ func (c *client) fullQueueOf(st *step) (_ *queue, total int) {
 	for i := 1; i+stride <= len(st.args); i += stride {
 		slot := resp.Slot(st.args[i])
 		q, weight := c.account.queueFor(slot), w.weigh(kindOf(slot, st.spec.Write), len(st.args[i+stride-1]))
-		if !admitted && w.isFull(q.windowFor(weight)) {
+		if !admitted && w.isFull(q.windowFor(weight, false)) {
 			return q, weight
 		}
 		total += weight

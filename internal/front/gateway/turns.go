@@ -5,6 +5,7 @@ import (
 
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 )
@@ -71,7 +72,7 @@ func (c *client) admit(st *step) verdict {
 		return waits
 	}
 	if q != nil {
-		win := q.windowFor(weight)
+		win := q.windowFor(weight, c.mayMail(st))
 		if (!inTurn || t.from != &win.line) && w.isFull(win) {
 			if v := c.awaitWindow(q, win, st, weight); v != starts {
 				return v
@@ -94,6 +95,9 @@ func (c *client) destination(st *step) (q *queue, weight int) {
 		slot, bytes, writes = c.multi.Slot(), len(r.buf), r.verb == once.Write
 	case !c.multi.Open() && st.badKeys == command.ErrTextCrossSlot && spreads[spec.Name] != nil:
 		return c.fullQueueOf(st)
+	case !c.multi.Open() && spec.Publishes():
+		m := command.MessageOf(st.args)
+		slot, writes = pubsub.Home(m.Sharded, m.Channel), true
 	case c.multi.Open() || st.badKeys != "" || spec.Scope != command.Keyed && spec.Scope != command.Script || spec.Blocks():
 		return nil, requestBytes*len(st.args) + bytes
 	}

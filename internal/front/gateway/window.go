@@ -14,6 +14,9 @@ import (
 // Work is counted by weight: the bytes of a request and of the reply that it is expected to get. Each queue has a window
 // for its light requests, so that a hot partition fills only its own. Heavy ones are bounded by the network, so they
 // share their link's.
+//
+// A transaction or script that may publish is not over until its messages are posted, and counts for that long. Those have
+// a window of their own, so that a channel's home which is slow or out holds up no other command.
 
 const (
 	heavyWeight = 32 << 10
@@ -57,16 +60,18 @@ type window struct {
 	movedAt host.Instant // when one was last answered, or the first began
 	queue   *queue       // nil for a link's
 	opened  bool         // it is among its worker's
-	// strainedUntil is a timeout after its requests were last found too slow (recall.go).
-	strainedUntil host.Instant
 }
 
-func (q *queue) windowFor(weight int) *window {
-	if weight >= heavyWeight {
+func (q *queue) windowFor(weight int, mayPublish bool) *window {
+	win := &q.light
+	switch {
+	case weight >= heavyWeight:
 		return &q.link.heavy
+	case mayPublish:
+		win = &q.mailing
 	}
-	q.light.queue = q
-	return &q.light
+	win.queue = q
+	return win
 }
 
 func (w *worker) hasRoomIn(win *window) bool {
@@ -76,7 +81,7 @@ func (w *worker) hasRoomIn(win *window) bool {
 		least, most = leastHeavy, mostHeavy
 	case win.queue.link.flying >= busyLinkRequests:
 		least = 1
-	case w.now < win.strainedUntil:
+	case w.now < win.queue.strainedUntil:
 		least = leastStrained
 	}
 	return win.load < least || win.load < min(least+2*w.lately(&win.line), most)
@@ -87,7 +92,7 @@ func (w *worker) isFull(win *window) bool { return win.waiting > 0 || !w.hasRoom
 
 // load counts a request against its window.
 func (q *queue) load(r *request, weight int) {
-	win := q.windowFor(weight)
+	win := q.windowFor(weight, r.mayPublish)
 	if win.load == 0 {
 		win.movedAt = q.account.now
 	}
