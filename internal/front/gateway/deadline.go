@@ -43,11 +43,11 @@ func (c *client) headDue() host.Instant { return c.dueOf(c.head) }
 
 // dueOf is that for any request. For a later one it may yet grow.
 func (c *client) dueOf(r *request) host.Instant {
-	if r.queue == nil {
-		return r.due
+	since := c.turnAt
+	if r.queue != nil {
+		since = min(since, r.queue.answeredAt)
 	}
-	latest := min(c.turnAt, r.queue.answeredAt).Add(c.worker.cfg.Timeout)
-	return max(r.due, min(r.due.Add(c.worked-r.worked), latest))
+	return max(r.due, min(r.due.Add(c.worked-r.worked), since.Add(c.worker.cfg.Timeout)))
 }
 
 // answerTime is what a command must have left of its timeout to be sent in an overload.

@@ -43,9 +43,18 @@ func (q *queue) noteRunning(a *once.Answer) {
 
 // renewTimeout starts that of the head's client afresh.
 func (q *queue) renewTimeout() {
+	due := q.account.now.Add(q.account.cfg.Timeout)
 	for r, c := q.head, q.head.client; r != nil && c != nil; r = r.after {
 		if r.client == c {
-			r.due = max(r.due, q.account.now.Add(q.account.cfg.Timeout))
+			r.due = max(r.due, due)
+		}
+	}
+	for r := q.head.next; r != nil; r = r.next {
+		if r.queue == nil { // a message, or a command with parts, waits behind it too
+			r.due = max(r.due, due)
+		}
+		if r.gather != nil {
+			r.gather.firstDue = max(r.gather.firstDue, due)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"fmt"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -73,6 +74,30 @@ func TestAScriptThatOutlastsTheTimeoutLeavesNoWriteInDoubt(t *testing.T) {
 			}
 			w.pass(time.Second)
 			c.says("INCRBY {a}count 0", fmt.Sprint(":", applied))
+		})
+	}
+}
+
+func TestSlowCommandsUseUpNoTimeOfThosePipelinedBehindThem(t *testing.T) {
+	for command, reply := range map[string]string{
+		"PUBLISH b hello": ":0", "MSET a 2 b 2": "+OK", "MGET a b": `*[$"1" $"1"]`, "DBSIZE": ":4", "SCAN 0 COUNT 1000": "*[…",
+	} {
+		t.Run("a long script, then "+command, func(t *testing.T) {
+			w := newWorld(t, gateway.Config{})
+			w.dial().says("MSET a 1 b 1", "+OK").runLongScript(3*time.Second, command).expect(":1", reply)
+		})
+		t.Run("slow writes, then "+command, func(t *testing.T) {
+			const writes = 45
+			w := newWorld(t, gateway.Config{})
+			c, active := w.dial(), w.active("a")
+			for range 30 { // so that its replies are expected to be small
+				c.says("MSET a 1 b 1 c 1", "+OK")
+			}
+			w.SocketBytes, w.ShortIO = 2<<10, 0
+			w.Slow(w.front, active, 100*ms, 0)
+			c.send(append(slices.Repeat([]string{"SET {a}long " + strings.Repeat("v", 1000)}, writes), command)...)
+			c.expect(slices.Repeat([]string{"+OK"}, writes)...)
+			c.expect(reply)
 		})
 	}
 }
