@@ -11,7 +11,8 @@ import (
 )
 
 // A message goes to its channel's home as a numbered write, called a letter. So it is logged once, whatever fails, and
-// an account's letters to one home keep their order. A letter is never withdrawn, since it may be a saved transaction's.
+// an account's letters to one home keep their order. A saved transaction's is never given up. That of a PUBLISH may be
+// refused as any write is, while it has no number.
 //
 // A node's courier also posts the parcels in its partitions' outboxes. Their letters are stamped, since another node
 // may be posting the same (partition/mail.go).
@@ -31,6 +32,9 @@ type post struct {
 	left    int       // letters that are unanswered
 	outcome []byte    // the first error, or else the last reply
 	done    func(outcome []byte)
+
+	// These are for a PUBLISH: its only letter, and its client's request for as long as that waits.
+	letter, publish *request
 }
 
 // letters is a queue's count of them.
@@ -57,7 +61,7 @@ func (l *letters) jammed(h host.Host) bool {
 
 // post sends mail home, and calls done once all of it is answered. Mail is owed if its transaction is saved, so
 // that a home which is at a limit must take it all the same.
-func (a *account) post(mail pubsub.Mail, owed bool, done func(outcome []byte)) {
+func (a *account) post(mail pubsub.Mail, owed bool, done func(outcome []byte)) *post {
 	p := &post{verb: once.Write, left: 1, done: done}
 	if owed {
 		p.verb = once.Post
@@ -72,11 +76,12 @@ func (a *account) post(mail pubsub.Mail, owed bool, done func(outcome []byte)) {
 		}
 		r := a.newRequest(once.Write)
 		r.buf, r.args = host.AppendLong(once.AppendNumber(r.buf, 3), args), 4
-		r.kind = kindOf(home, true)
+		r.kind, p.letter = kindOf(home, true), r
 		q.load(r, a.weigh(r.kind, len(r.buf)))
 		q.addLetter(r, p)
 	}
 	p.take(nil)
+	return p
 }
 
 // postParcel is post for a parcel of a partition's. None of it is ever given up, since a home that took a later stamp
@@ -111,6 +116,29 @@ func (q *queue) addLetter(r *request, p *post) {
 }
 
 func (r *request) stamped() bool { return r.post != nil && r.post.verb == once.Stamped }
+
+// refusable reports whether these are the letters of a PUBLISH. It accepts nil.
+func (p *post) refusable() bool { return p != nil && p.verb == once.Write }
+
+// due is when such a one times out.
+func (p *post) due() host.Instant {
+	if r := p.publish; r != nil {
+		return r.client.dueOf(r)
+	}
+	return p.letter.due
+}
+
+// refuse ends such a one, unless its letter has a number. It reports whether it has.
+func (p *post) refuse(why string) bool {
+	r, q := p.letter, p.letter.queue
+	if r.number != 0 {
+		return false
+	}
+	q.withdraw(r)
+	r.due = q.letters.due // since older ones may stay
+	q.answerLetter(r, []byte("-"+why+"\r\n"))
+	return true
+}
 
 func (p *post) take(reply []byte) {
 	if reply != nil && (p.outcome == nil || p.outcome[0] != '-') {

@@ -47,6 +47,7 @@ type sending struct {
 	way    pubsub.Way
 	mail   pubsub.Mail // of letters, until they are posted
 	reply  []byte      // nil for a PUBLISH
+	post   *post       // of letters, once they are posted
 	settle func()      // set once the client has been left in doubt of it
 }
 
@@ -211,7 +212,8 @@ func (c *client) postMail() {
 			c.endSending(r, new([]byte("-"+pubsub.ErrTextBehindDoubt+"\r\n")))
 		default:
 			c.mailOrder.Note(mail)
-			c.account.post(mail, s.reply != nil, c.endOf(r))
+			s.post = c.account.post(mail, s.reply != nil, c.endOf(r))
+			s.post.publish = r
 		}
 	}
 }
@@ -232,6 +234,12 @@ func (c *client) endOf(r *request) func(outcome []byte) {
 
 // abandonSending answers a request whose messages are still on their way.
 func (c *client) abandonSending(r *request) {
+	if p := r.sending.post; p.refusable() {
+		if refused := p.refuse(errUnavailable); refused {
+			return
+		}
+		p.publish = nil
+	}
 	r.sending.settle = c.doubt(r.sending.way)
 	c.endSending(r, nil)
 }

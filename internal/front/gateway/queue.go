@@ -377,6 +377,8 @@ func (q *queue) finish(r *request, a *once.Answer) {
 		r.inquiry.answered()
 	}
 	switch {
+	case r.post.refusable() && a.Status == once.Skipped: // by a skip that a full disk then cut short
+		q.answerLetter(r, []byte("-"+errUnavailable+"\r\n"))
 	case r.post != nil:
 		q.answerLetter(r, reply)
 	case a.Status == once.Rehome:
@@ -387,7 +389,7 @@ func (q *queue) finish(r *request, a *once.Answer) {
 		q.account.takeMail(r, reply)
 	case r.client == nil:
 		q.account.recycle(r)
-	case a.Status == once.Skipped && r.args > 0 && r.pop == nil: // by a skip that a full disk then cut short
+	case a.Status == once.Skipped && r.args > 0 && r.pop == nil: // likewise
 		r.client.fail(r, errUnavailable)
 	case a.Status == once.Skipped && len(reply) == 0 && r.pop == nil: // settleDoubts has disarmed it
 		r.client.fail(r, command.ErrTextDiskFull)

@@ -241,7 +241,10 @@ func (q *queue) refuseWithin(left time.Duration, why string) (refused bool) {
 	defer func() { q.refusing = false }()
 	for next := q.head; next != nil; {
 		r, c := next, next.client
-		if next = r.after; c == nil || spared[c] {
+		if next = r.after; r.post.refusable() && r.post.due().Sub(w.now) < left {
+			refused = r.post.refuse(why) || refused
+		}
+		if c == nil || spared[c] {
 			continue
 		}
 		if spared[c] = r.pop != nil || r.isPart() || c.dueOf(r).Sub(w.now) >= left; !spared[c] && r.writes() {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/baton/internal/front/gateway"
-	"example.com/baton/internal/testing/known"
 )
 
 // Refusing the first write lets its client's message join the queue, while the other writes have yet to be refused.
@@ -16,6 +15,7 @@ func TestAMessageBehindARefusedWriteSendsNoOtherRefusedWrite(t *testing.T) {
 	for takes := 1200 * ms; takes < 1700*ms; takes += 100 * ms {
 		t.Run(fmt.Sprint(takes), func(t *testing.T) {
 			w := newWorld(t, gateway.Config{})
+			subscriber := w.dial().says("SUBSCRIBE {a}news", "*[…")
 			var conns []*conn
 			for range 4 {
 				conns = append(conns, w.dial().says("SET {a}count 0", "+OK"))
@@ -31,14 +31,19 @@ func TestAMessageBehindARefusedWriteSendsNoOtherRefusedWrite(t *testing.T) {
 				} else if !strings.HasPrefix(reply.Text, "UNAVAILABLE") {
 					t.Errorf("a write got %s", reply)
 				}
-				c.expect(":0")
+				if reply := c.next(); reply.String() == ":1" {
+					subscriber.expect(`*[$"message" $"{a}news" $"hello"]`)
+				} else if !strings.HasPrefix(reply.Text, "UNAVAILABLE") || applied == len(conns) {
+					t.Errorf("a message got %s", reply)
+				}
 			}
 			if applied == len(conns) && takes >= 1400*ms {
 				t.Error("none was refused")
 			}
 			script.expect(":1")
 			w.pass(time.Second)
-			conns[0].says("INCRBY {a}count 0", fmt.Sprint(":", applied))
+			conns[0].says("INCRBY {a}count 0", fmt.Sprint(":", applied), "PUBLISH {a}news end", ":1")
+			subscriber.expect(`*[$"message" $"{a}news" $"end"]`)
 		})
 	}
 }
@@ -79,10 +84,59 @@ func TestAPopThatIsRefusedForLackOfMemoryTakesNothing(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAMessageBehindALongScriptIsInDoubt(t *testing.T) {
+func TestAMessageBehindALongScriptIsHeardOrRefused(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"same gateway", "other gateway", "same gateway, reset", "other gateway, reset"} {
+		t.Run(how, func(t *testing.T) {
+			w := newWorld(t, gateway.Config{})
+			active, addr := w.active("a"), plainAddr
+			if strings.HasPrefix(how, "other") {
+				addr = w.otherGateway()
+			}
+			subscriber := w.dial().says("SUBSCRIBE {a}news", "*[…")
+			writer := w.dial().says("SET {a}count 0", "+OK")
+			script := w.dialFrom(w.clients, addr).runLongScript(3 * time.Second)
+			writer.send("INCR {a}count")
+			var publishers []*conn
+			for i := range 10 {
+				publishers = append(publishers, w.dial().send(fmt.Sprint("PUBLISH {a}news ", i)))
+				if w.pass(10 * ms); i == 0 && strings.HasSuffix(how, "reset") {
+					resetLinks(active.Process())
+				}
+				w.pass(280 * ms)
+			}
+			script.expect(":1")
+			var published []string
+			for i, c := range publishers {
+				if reply := c.next(); reply.Kind == ':' {
+					published = append(published, fmt.Sprint(i))
+				} else if !strings.HasPrefix(reply.Text, "UNAVAILABLE") {
+					t.Errorf("message %d got %s", i, reply)
+				}
+			}
+			if len(published) == 0 || len(published) == len(publishers) {
+				t.Errorf("%v were published, and only the late ones should be", published)
+			}
+			writer.expect("-UNAVAILABLE…").says("GET {a}count", `$"0"`, "PUBLISH {a}news end", ":1")
+			for _, message := range append(published, "end") {
+				subscriber.expect(fmt.Sprintf(`*[$"message" $"{a}news" $%q]`, message))
+			}
+		})
+	}
+}
+
+func TestAMessageThatAnOutageKeptFromBeingSentIsRefused(t *testing.T) {
 	w := newWorld(t, gateway.Config{})
-	script := w.dial().runLongScript(3 * time.Second)
-	reply := w.dial().send("PUBLISH {a}news hello").next()
-	known.Issue(t, strings.HasPrefix(reply.Text, "UNKNOWN"), "it got %s", reply)
-	script.expect(":1")
+	subscriber := w.dial().says("SUBSCRIBE a", "*[…")
+	c := w.dial().says("SET a 1", "+OK")
+	for _, m := range w.machines {
+		m.Process().Pause()
+	}
+	c.says("SET a 2", "-UNKNOWN…").says("PUBLISH a refused", "-UNAVAILABLE…")
+	for _, m := range w.machines {
+		m.Process().Resume()
+	}
+	w.settle()
+	c.says("PUBLISH a heard", ":1")
+	subscriber.expect(`*[$"message" $"a" $"heard"]`)
 }

@@ -17,7 +17,7 @@ func (q *queue) skip() bool {
 		return false
 	}
 	for r := q.head; r != nil; r = r.after {
-		if r.post != nil { // a letter cannot be refused
+		if r.post != nil && !r.post.refusable() {
 			return false
 		}
 	}
