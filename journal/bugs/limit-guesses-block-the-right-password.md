@@ -10,4 +10,6 @@
 
 **Why there is no fix for short ones.** The two clients differ only in the password. If the right one were always let in, every refusal would say that a guess is wrong, and guessing would not be slowed at all. A delay does not help, since a guesser opens more connections. Other users and addresses, and connections that are logged in, go on. [Outdated passwords](outdated-passwords-locked-out-the-right-one.md) do not count.
 
+**A line in place of the refusal** was reasoned through, and not built. Logins would wait their turn, and each wrong one would take a second. That lets the right password in behind a guesser with one connection. But one with sixty makes it wait a minute, which no client does, and the line holds those connections open too.
+
 **Tests.** `TestGuessesLockOutNoRandomKey`. `e2e/known/guesses_block_right_password.py` has a short password, and is expected to fail.

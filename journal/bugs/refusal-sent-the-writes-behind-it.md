@@ -13,5 +13,4 @@ So the rest were numbered and sent, and then refused. If the node handed those b
 
 **Cost.** One test of a flag for each request, which was not timed.
 
-**What stays.** A message is never withdrawn, so a `PUBLISH` that waits out its timeout behind a script gets `UNKNOWN`. A queue with a message does not [skip its numbers](../long-scripts.md) either, so the writes that it has sent twice can get that too.
-`TestKnownIssueAMessageBehindALongScriptIsInDoubt` shows the first.
+The message itself [can now be refused too](messages-passed-no-window.md).

@@ -17,3 +17,5 @@ No job is slow for long in the simulator, so a trial build made a third of all j
 **Cost.** One more round trip for each 200 ms of a slow pipeline: 300 scripts took 9.5 s, and 9.0 s before, in single runs.
 
 **What remains.** Other clients' writes still wait behind a burst that a fault has made the gateway send twice, or that has a message between it and them.
+
+**It came back for commands that stand in no queue:** `PUBLISH`, those across slots such as `MSET`, and sweeps. Both this rule and that for a connection's own long script went by the queue. So a `PUBLISH` behind 2 s of scripts was sent and answered `UNKNOWN` in the same instant. A tester (a model) showed it on real processes. Both rules now cover all of a connection's commands (`TestSlowCommandsUseUpNoTimeOfThosePipelinedBehindThem`).

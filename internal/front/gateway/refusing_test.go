@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/testing/known"
 )
 
 // Refusing the first write lets its client's message join the queue, while the other writes have yet to be refused.
@@ -139,4 +140,12 @@ func TestAMessageThatAnOutageKeptFromBeingSentIsRefused(t *testing.T) {
 	w.settle()
 	c.says("PUBLISH a heard", ":1")
 	subscriber.expect(`*[$"message" $"a" $"heard"]`)
+}
+
+func TestKnownIssueATransactionsMessageBehindALongScriptIsInDoubt(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	script := w.dial().runLongScript(3 * time.Second)
+	reply := w.dial().send("MULTI", "INCR b", "PUBLISH {a}news hello", "EXEC").expect("+OK", "+QUEUED", "+QUEUED").next()
+	known.Issue(t, strings.HasPrefix(reply.Text, "UNKNOWN The command was saved"), "it got %s", reply)
+	script.expect(":1")
 }
