@@ -8,7 +8,7 @@ import "slices"
 // repeats reports that op follows the same write on its connection, and that both are in doubt. If only one of them
 // took effect, it may as well be the earlier.
 func (op *operation) repeats(previous *operation) bool {
-	free := func(o *operation) bool { return o != nil && o.latest == forever && !o.guarded }
+	free := func(o *operation) bool { return o.latest == forever && !o.guarded }
 	return free(op) && free(previous) && slices.EqualFunc(op.Commands, previous.Commands, slices.Equal)
 }
 

@@ -50,6 +50,7 @@ type groupState struct {
 	lanes    []lane
 	spent    int   // of the ration
 	lastSent int64 // of the calls so far, so it is the same for every order of them
+	hasRead  *bool // see reads.go
 }
 
 // lane is one connection's state.
@@ -60,15 +61,17 @@ type lane struct {
 
 type operation struct {
 	*call
-	reply   any
-	inDoubt bool
-	lane    int
-	number  int   // in the group, from 1
-	follows int   // the number of its connection's previous answered operation
-	twin    int   // the number of the one that it repeats (doubts.go), if any
-	guarded bool  // it is an EXEC that needs its WATCH to hold
-	loose   bool  // it is excused from its connection's order
-	latest  int64 // when it had surely taken effect, or forever
+	reply     any
+	inDoubt   bool
+	lane      int
+	number    int   // in the group, from 1
+	follows   int   // the number of its connection's previous answered operation
+	previous  int   // that of its previous one, answered or not
+	onlyReads bool  // and starts no watch
+	twin      bool  // it repeats the previous one (doubts.go)
+	guarded   bool  // it is an EXEC that needs its WATCH to hold
+	loose     bool  // it is excused from its connection's order
+	latest    int64 // when it had surely taken effect, or forever
 }
 
 func (k *checker) checkGroup(p *partition, tag string) {
@@ -136,6 +139,9 @@ func (m groupModel) search(calls []*call) *search[groupState, *operation] {
 	m.early, m.lastWords = map[int][]int{}, map[int]map[*operation][]cell{}
 	m.claims = &claims{guide: m.guide, known: map[int]bool{}}
 	s := &search[groupState, *operation]{step: m.step, done: m.done, equal: groupState.equal}
+	if m.rationed {
+		s.step = m.stepReadsFirst
+	}
 	type connection struct {
 		lane, answered int
 		watch          *call
@@ -152,12 +158,13 @@ func (m groupModel) search(calls []*call) *search[groupState, *operation] {
 		if op.latest = cmp.Or(m.shown[c], forever); !op.inDoubt {
 			conn.answered, op.latest = op.number, c.got
 		}
-		if op.repeats(conn.last) {
-			op.twin = conn.last.number
+		if conn.last != nil {
+			op.previous, op.twin = conn.last.number, op.repeats(conn.last)
 		}
-		conn.last = op
+		_, writes, _ := shape(c)
+		conn.last, op.onlyReads = op, !writes && c.args()[0] != "WATCH"
 		s.add(op, c, op.latest)
-		if _, writes, _ := shape(c); m.repeats && c.Relayed && writes {
+		if m.repeats && c.Relayed && writes {
 			s.add(&operation{call: c, inDoubt: true, lane: conn.lane, loose: true, latest: forever}, c, forever)
 		}
 	}
@@ -268,7 +275,7 @@ func (m groupModel) done(s groupState) bool {
 }
 
 func (m groupModel) step(s groupState, op *operation) (states []groupState) {
-	if last := s.lanes[op.lane].last; last < op.twin || !op.loose && (last < op.follows || last > op.number) {
+	if last := s.lanes[op.lane].last; op.twin && last < op.previous || !op.loose && (last < op.follows || last > op.number) {
 		return nil
 	}
 	late := m.prompt && op.latest == forever && s.lastSent > op.got
