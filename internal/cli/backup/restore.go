@@ -12,6 +12,7 @@ import (
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/storage/history"
 )
 
 // Init describes the cluster that the backup is restored into. Copies that init leaves open
@@ -56,6 +57,13 @@ func Restore(ctx context.Context, c *client.Client, m *Backup, init admin.Init, 
 	}
 	if err != nil {
 		return nil, err
+	}
+	// The first node may have lost its disk since an earlier run.
+	if i := slices.IndexFunc(nodes, func(n admin.Node) bool { return n.Cluster != "" }); i > 0 {
+		if err := m.checkTarget(ctx, c.At(nodes[i].Addr)); err != nil {
+			return nil, err
+		}
+		c = c.At(slices.Concat(c.Addrs()[i:], c.Addrs()[:i])...)
 	}
 	if err := checkMemory(nodes, init); err != nil {
 		return nil, err
@@ -103,6 +111,9 @@ func Restore(ctx context.Context, c *client.Client, m *Backup, init admin.Init, 
 	if err := errors.Join(err, failure); err != nil {
 		return nil, err
 	}
+	if err := m.checkKept(ctx, a, final); err != nil {
+		return nil, err
+	}
 	r, changed := &Restored{Status: final}, 0
 	for _, p := range all {
 		if loaded[p].Load() {
@@ -116,6 +127,26 @@ func Restore(ctx context.Context, c *client.Client, m *Backup, init admin.Init, 
 			"to get the backup's data again, restore onto new nodes", final.Cluster, changed, len(all))
 	}
 	return r, nil
+}
+
+var errLost = errors.New("it has lost what was loaded, as in a forced recovery: restore onto new nodes")
+
+// checkKept fails if a partition serves without the backup's data. A sequence cannot rule that out after a forced
+// recovery, since clients may have written. So the active is asked whether its log passes through the backup.
+func (b *Backup) checkKept(ctx context.Context, a *actives, status *admin.Status) error {
+	doubted := slices.DeleteFunc(b.partitions(), func(p int) bool {
+		row := status.Partition(p)
+		return row.Recovered == 0 && row.Seq >= uint64(b.file(p).Seq)
+	})
+	a.progress.Done.Store(int64(b.Partitions() - len(doubted)))
+	return a.each(ctx, status, doubted, func(ctx context.Context, conn *client.Conn, p int) error {
+		base := b.baseOf(p)
+		_, err := askSequel(ctx, conn, p, base.Branches.At(base.Index), base.Point, 0)
+		if errors.Is(err, history.ErrSequelDiverged) {
+			return errLost
+		}
+		return err
+	})
 }
 
 // awaitNodes has each of the client's nodes describe itself, under the address that the client has for it.

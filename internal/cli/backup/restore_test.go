@@ -77,3 +77,27 @@ func TestARestoreWaitsForNodesThatRestart(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestARestoreCarriesOnWhenItsFirstNodeHasLostItsDisk(t *testing.T) {
+	dir := smallBackup(t)
+	m, _ := ReadManifest(dir)
+	for backup, ours := range map[string]bool{m.ID.String(): true, "another": false} {
+		var told atomic.Bool
+		empty := clienttest.Listen(t, "", func(q admin.Request) (any, error) {
+			if q.Op == admin.OpStatus {
+				return nil, errors.New("ERR not in a cluster")
+			}
+			told.CompareAndSwap(false, q.Op == admin.OpJoin)
+			return admin.Node{Name: "empty"}, nil
+		})
+		member := clienttest.Listen(t, "", func(q admin.Request) (any, error) {
+			if q.Op == admin.OpStatus {
+				return restoredStatus(backup, 2), nil
+			}
+			return admin.Node{Name: "member", Cluster: "c"}, nil
+		})
+		if err := restoreOnto(t, dir, empty, member); (err == nil) != ours || told.Load() != ours {
+			t.Errorf("in a cluster of backup %s: told to join %t, %v", backup, told.Load(), err)
+		}
+	}
+}

@@ -158,6 +158,23 @@ func TestCreateWaitsForANodeThatIsStarting(t *testing.T) {
 	}
 }
 
+func TestAListedNodeThatHasForgottenItsClusterIsToldAgain(t *testing.T) {
+	t.Parallel()
+	var seeds atomic.Value
+	forgetful := clienttest.Listen(t, "", func(req admin.Request) (any, error) {
+		if req.Op == admin.OpJoin {
+			seeds.Store(strings.Join(req.Seeds, ","))
+		}
+		return admin.Node{Name: "a"}, nil
+	})
+	rejoin := New(Options{Addrs: []string{forgetful, answering(t, admin.Node{Name: "b", Cluster: "1"}, nil)}}).Rejoiner(t.Context())
+	time.Sleep(rejoinEvery)
+	rejoin(&admin.Status{Nodes: []admin.Node{{Name: "a", PeerAddr: "a:8000"}, {Name: "b", PeerAddr: "b:8000", Up: true}}})
+	if got := seeds.Load(); got != "b:8000" {
+		t.Errorf("it was told to join %v", got)
+	}
+}
+
 func TestCompleteInit(t *testing.T) {
 	for nodes, want := range map[int][2]int{1: {1, 1}, 2: {2, 2}, 3: {3, 2}, 60: {3, 2}} {
 		if got, err := CompleteInit(admin.Init{Nodes: nodes, Partitions: 1}); err != nil || [2]int{got.Copies, got.MinCopies} != want {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -104,18 +105,22 @@ func (c *Client) Create(ctx context.Context, init admin.Init) (created bool, err
 }
 
 // Rejoiner returns a function to call with each status while waiting after Create. A node that restarts
-// before it has joined forgets that it was told to, so this tells it again.
+// with an empty disk, or before it knows that it has joined, forgets that it was told to. So this tells it again.
 func (c *Client) Rejoiner(ctx context.Context) func(*admin.Status) {
 	toldAt := time.Now()
 	return func(status *admin.Status) {
-		if status == nil || len(status.Nodes) == 0 || len(status.Nodes) >= len(c.options.Addrs) || time.Since(toldAt) < rejoinEvery {
+		if status == nil || Count(status).Up >= len(c.options.Addrs) || time.Since(toldAt) < rejoinEvery {
+			return
+		}
+		seed := slices.IndexFunc(status.Nodes, func(n admin.Node) bool { return n.Up })
+		if seed < 0 {
 			return
 		}
 		_ = c.each(func(_ int, node *Client) error { // the wait says what is still missing
 			if now, err := node.Node(ctx); err != nil || now.Cluster != "" {
 				return err
 			}
-			return node.Do(ctx, admin.Request{Op: admin.OpJoin, Seeds: []string{status.Nodes[0].PeerAddr}}, nil)
+			return node.Do(ctx, admin.Request{Op: admin.OpJoin, Seeds: []string{status.Nodes[seed].PeerAddr}}, nil)
 		})
 		toldAt = time.Now()
 	}

@@ -1,0 +1,26 @@
+package e2e_test
+
+import (
+	"testing"
+
+	"example.com/baton/internal/cli/client"
+	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/testing/testcluster"
+)
+
+func TestARestoreFailsIfARecoveryHasGivenUpWhatItLoaded(t *testing.T) {
+	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1})
+	d.must(appOf(t, d.Cluster).Set(d.ctx, "sold", 1, 0).Err())
+	dir := d.backUp()
+	o := operate(t, testcluster.New(t, testcluster.Options{Nodes: 3, NoInit: true}))
+	o.cli("restore", dir, "--copies", "1")
+
+	lost := o.cluster.Named(o.status().Partitions[0].Active)
+	lost.Kill()
+	o.await("the node is down", func(s *admin.Status) bool { return s.Controller != "" && client.Count(s).Up == 2 })
+	o.cli("recover", "--yes")
+	o.must(lost.Restart(o.ctx))
+	o.must(o.cluster.WaitHealthy(o.ctx))
+	o.must(gatewayApp(t, o.cluster, 0).Set(o.ctx, "other", 1, 0).Err()) // so the sequence is the backup's again
+	o.refuses("partition 0: it has lost what was loaded", "restore", dir, "--copies", "1")
+}
