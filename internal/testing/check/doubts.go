@@ -19,7 +19,7 @@ type claims struct {
 	known      map[int]bool
 }
 
-// claimed reports that an answered write fits this step and no other.
+// claimed reports that an answered write makes this step's change, and fits nowhere else.
 func (c *claims) claimed(at int) bool {
 	if _, known := c.known[at]; !known {
 		c.known[at] = slices.ContainsFunc(c.operations, func(op *operation) bool { return !op.inDoubt && c.fitsOnly(op, at) })
@@ -28,28 +28,33 @@ func (c *claims) claimed(at int) bool {
 }
 
 func (c *claims) fitsOnly(op *operation, at int) bool {
-	if !c.fits(op, at) {
+	if _, takesIt := c.fit(op, at); !takesIt {
 		return false
 	}
 	for i := range c.guide {
-		if i != at && c.fits(op, i) {
+		if fits, _ := c.fit(op, i); fits && i != at {
 			return false
 		}
 	}
 	return true
 }
 
-func (c *claims) fits(op *operation, at int) bool {
+// fit reports whether op could have come at a step, with or without an effect, and whether it would make that change.
+func (c *claims) fit(op *operation, at int) (fits, takesIt bool) {
 	s := c.guide[at]
 	switch {
-	case s.expired != "" || s.first == nil || s.first.got < op.sent:
-		return false
-	case s.gap:
-		return op.latest >= s.notBefore
+	case s.first != nil && s.first.got < op.sent:
+		return false, false
+	case s.first != nil && s.gap && op.latest >= s.notBefore:
+		return true, false
 	}
 	machine := machine{keys: c.before(at), sent: op.sent}
 	reply := machine.call(op.Commands)
-	return len(machine.written) > 0 && equalReplies(reply, op.reply) && machine.keys.resembles(s.after)
+	if !equalReplies(reply, op.reply) {
+		return false, false
+	}
+	takesIt = len(machine.written) > 0 && !s.gap && s.expired == "" && machine.keys.resembles(s.after)
+	return takesIt || len(machine.written) == 0, takesIt
 }
 
 func (c *claims) before(at int) keyspace {
