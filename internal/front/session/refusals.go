@@ -65,6 +65,7 @@ type refusals struct {
 type absence struct {
 	redirect     exec.Refusal
 	redirectedAt host.Instant // or 0
+	epoch        record.Epoch // the partition's then
 	waitedOut    bool         // a command has waited for it in vain, so the next fail at once
 }
 
@@ -90,6 +91,9 @@ func (s *session) divert(v partition.Verdict, p record.PartitionID, slot int, co
 	case r.MovedTo == "", r.Adrift && !s.mayNameGuide():
 		return s.waitOut(p, r)
 	case at != 0 && s.Request.Now.Sub(at) < lateTime && slot == s.firstSlot: // the client has yet to act on that redirect
+		if waits := s.awaitsReturn(p); waits {
+			return parked, ""
+		}
 	case r.Adrift && s.redirectLosesData():
 		return refused, s.unavailable(r.Unavailable(), nil)
 	case r.Adrift: // the client must leave, since this node can forward nothing
@@ -97,7 +101,7 @@ func (s *session) divert(v partition.Verdict, p record.PartitionID, slot int, co
 	case committed || s.redirectDoesHarm():
 		s.seekPause()
 		return elsewhere, ""
-	case !s.Op.MapChecked && s.Env.Map().Entries[p].Names(s.Env.Self()):
+	case s.mustConfirmMap(p):
 		s.confirmMap()
 		return parked, ""
 	default:
@@ -106,6 +110,27 @@ func (s *session) divert(v partition.Verdict, p record.PartitionID, slot int, co
 		}
 	}
 	return refused, s.redirect(p, r, slot)
+}
+
+// awaitsReturn parks a repeated redirect if the partition has changed since the last, and reports whether it has. Another
+// node may have just sent the client here. If it were back there within gapTime, each would repeat its redirect once
+// more, and redis-rb follows only three.
+func (s *session) awaitsReturn(p record.PartitionID) bool {
+	switch until := s.PipelineCame().Add(gapTime + tickTime); {
+	case s.Env.Map().Entries[p].Epoch == s.absent[p].epoch:
+		return false
+	case s.mustConfirmMap(p):
+		s.confirmMap()
+	case s.Request.Now < until:
+		s.Task.RunBy(until)
+	default:
+		return false
+	}
+	return true
+}
+
+func (s *session) mustConfirmMap(p record.PartitionID) bool {
+	return !s.Op.MapChecked && s.Env.Map().Entries[p].Names(s.Env.Self())
 }
 
 // mayNameGuide reports whether a node that is adrift sends commands on. ioredis loses their order by way of a node
@@ -148,7 +173,7 @@ func (s *session) redirect(p record.PartitionID, r exec.Refusal, slot int) strin
 	if _, stands := s.unseen[p]; !stands {
 		s.detour = detour{}
 		s.unseen[p], s.RefusedEnd = r, len(s.Out.Buf)+1
-		s.noteAbsence(p, absence{redirect: r, redirectedAt: s.Request.Now})
+		s.noteAbsence(p, absence{redirect: r, redirectedAt: s.Request.Now, epoch: s.Env.Map().Entries[p].Epoch})
 	}
 	return s.unseen[p].Wording(slot)
 }

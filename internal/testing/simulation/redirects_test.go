@@ -87,6 +87,22 @@ func TestAnOldRedirectDoesNotTurnAClientAwayFromTheActive(t *testing.T) {
 	})
 }
 
+// redis-rb follows only three redirects. If it came back within 20 ms, both nodes would repeat theirs.
+func TestAClientThatAMoveSendsBackIsServedAtOnce(t *testing.T) {
+	play(t, onePartition, func(c *cluster) {
+		first, second := c.replicas()
+		atFirst, atSecond := c.call(first), c.call(second).send("INCR k").expect("-MOVED")
+		c.moveChannelTo(second)
+		atFirst.send("INCR k").expect("-MOVED")
+		c.moveChannelTo(first)
+		began := c.world.Now()
+		if atSecond.send("INCR k").expect("-MOVED"); c.world.Now()-began < 20*ms {
+			c.violate("it was sent back after %v", c.world.Now()-began)
+		}
+		atFirst.send("INCR k").expect(":1")
+	})
+}
+
 // Some of the pops wait for the rest of their pipeline at the first move. That must not use up their wait at the second.
 func TestAPopThatSawItsPartitionComeAwaitsItsPipelineWhenItLeaves(t *testing.T) {
 	play(t, onePartition, func(c *cluster) {
