@@ -9,12 +9,28 @@ const [host, port] = addr.split(':');
 /** @type {typeof import('ioredis')} */
 const { Cluster } = require(key.endsWith('5') ? require.resolve('ioredis', { paths: [require.resolve('bull')] }) : 'ioredis');
 
+// No server keeps the order across a new map, or a gap of 20 ms (docs/known-issues.md). So at either, the stream
+// waits for its replies before it goes on.
+const gapMs = 20;
+
 async function main() {
   const cluster = new Cluster([{ host, port: Number(port) }]);
   await cluster.del(key);
-  const counts = [];
-  for (const end = Date.now() + 10000; Date.now() < end; await sleep(1)) counts.push(cluster.incr(key), cluster.incr(key));
-  (await Promise.all(counts)).forEach((count, i) => assert.equal(count, i + 1));
+  let [count, refreshed] = [0, false];
+  cluster.on('refresh', () => (refreshed = true));
+  for (const end = performance.now() + 10000; performance.now() < end; refreshed = false) {
+    const stream = [];
+    let [sentAt, sentLate] = [performance.now(), false];
+    while (!refreshed && !sentLate && performance.now() < Math.min(sentAt + gapMs, end)) {
+      const began = performance.now();
+      stream.push(cluster.incr(key), cluster.incr(key));
+      [sentAt, sentLate] = [began, performance.now() >= sentAt + gapMs];
+      await sleep(1);
+    }
+    const counts = await Promise.all(stream);
+    if (sentLate) counts.sort((a, b) => a - b); // the gap came after the check
+    for (const next of counts) assert.equal(next, ++count);
+  }
   cluster.disconnect();
 }
 

@@ -1,12 +1,37 @@
 # count.rb ADDR KEY sends pipelines of INCRs through redis-rb's cluster client.
 require 'redis'
 
+# It writes each command by itself, and repeats a pipeline of which a part is 20 ms late (docs/known-issues.md).
+# So this notes when the machine has held it up for that long.
+module Lateness
+  class << self
+    attr_accessor :seen #: bool
+  end
+
+  #: (untyped) -> untyped
+  def call_pipeline(pipeline)
+    @last_began = nil
+    super
+  end
+
+  #: (untyped) -> untyped
+  def write(command)
+    began = Time.now
+    super.tap { Lateness.seen = true if @last_began && Time.now - @last_began >= 0.02 }
+  ensure
+    @last_began = began
+  end
+end
+Redis::Client.prepend(Lateness)
+
 addr, key = ARGV
 redis = Redis.new(cluster: ["redis://#{addr}"])
 count = 0
 stop = Time.now + 10
 while Time.now < stop
+  Lateness.seen = false
   counts = redis.pipelined { |pipeline| 100.times { pipeline.incr(key) } }
+  count = [count, counts.first - 1].max if Lateness.seen
   abort "after #{count} came #{counts}" unless counts == (count + 1..count + 100).to_a
   count += 100
 end
