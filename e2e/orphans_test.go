@@ -176,6 +176,10 @@ func TestOriginalsSayHowToTakeThePlaceOfLostSuccessors(t *testing.T) {
 	o.await("status says what to do", func(s *admin.Status) bool {
 		return slices.ContainsFunc(s.Nodes, func(n admin.Node) bool { return strings.Contains(n.Problem, "remove its raft file") })
 	})
+	soon(t, "status to say so with the survivor's address first", func() bool {
+		s := succeeds(c.Client().At(c.Node(2).Addr, originals[0].Addr, originals[1].Addr).Status(o.ctx))(t)
+		return strings.Contains(fmt.Sprint(s.Nodes), "remove its raft file")
+	})
 	for _, n := range originals {
 		n.Kill()
 		o.must(os.Remove(filepath.Join(n.Dir, "raft")))

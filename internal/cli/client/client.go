@@ -117,6 +117,7 @@ func (c *Client) Node(ctx context.Context) (admin.Node, error) {
 func (c *Client) Status(ctx context.Context) (*admin.Status, error) {
 	var mu sync.Mutex
 	var best *admin.Status
+	var all []*admin.Status
 	err := c.untilFinal(ctx, 2, func(ctx context.Context, conn *Conn) (bool, error) {
 		status := new(admin.Status)
 		if err := conn.do(ctx, admin.Request{Op: admin.OpStatus}, status); err != nil {
@@ -124,15 +125,21 @@ func (c *Client) Status(ctx context.Context) (*admin.Status, error) {
 		}
 		mu.Lock()
 		defer mu.Unlock()
+		all = append(all, status)
 		if best == nil || best.Controller == "" && (status.Controller != "" || len(status.Nodes) > len(best.Nodes)) {
 			best = status
 		}
 		return status.Controller != "", nil
 	})
-	if best != nil {
-		return best, nil
+	if best == nil {
+		return nil, err
 	}
-	return nil, err
+	if best.Controller == "" {
+		for _, other := range all {
+			addProblems(best, other)
+		}
+	}
+	return best, nil
 }
 
 // untilFinal runs try on one node after another until it calls an outcome final. It does not wait
