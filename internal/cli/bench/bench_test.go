@@ -70,6 +70,22 @@ func runClean(t *testing.T, b *Bench, shape load.Shape) *Report {
 	return runUntil(t, b, shape, func(*Report) bool { return true })
 }
 
+// runThrough runs until events has returned. It may find no violation.
+func runThrough(t *testing.T, b *Bench, shape load.Shape, events func()) *Report {
+	t.Helper()
+	loading, stop := context.WithCancel(t.Context())
+	go func() {
+		defer stop()
+		events()
+	}()
+	shape.Duration = time.Minute
+	report, err := b.Run(loading, shape)
+	if err := errors.Join(err, b.ReadBack(t.Context())); err != nil || len(b.Violations()) > 0 {
+		t.Fatal(err, b.Violations())
+	}
+	return report
+}
+
 func has(violations []check.Violation, kind check.Kind) bool {
 	return slices.ContainsFunc(violations, func(v check.Violation) bool { return v.Kind == kind })
 }
@@ -315,9 +331,7 @@ func leaveAFrozenNode(t *testing.T, slotsOnly bool) {
 			cfg.Consumers = 0
 		}
 	})
-	loading, stop := context.WithTimeout(t.Context(), b.Timeout)
-	go func() {
-		defer stop()
+	r := runThrough(t, b, closedLoop(0), func() {
 		f.awaitWrites()
 		f.change(func() { f.frozen[0] = true })
 		f.await(func() bool { return f.stuck["SET"] > 0 })
@@ -329,11 +343,7 @@ func leaveAFrozenNode(t *testing.T, slotsOnly bool) {
 		})
 		time.Sleep(outage)
 		f.awaitWrites()
-	}()
-	r, err := b.Run(loading, closedLoop(time.Hour))
-	if err := errors.Join(err, b.ReadBack(t.Context())); err != nil || len(b.Violations()) > 0 {
-		t.Fatal(err, b.Violations())
-	}
+	})
 	if r.Errors["abandoned"] == 0 || r.Errors["timeout"] > 0 {
 		t.Errorf("errors: %v", r.Errors)
 	}
@@ -359,14 +369,23 @@ func TestProbesTimeAPartitionThatTheWorkloadNeverTouches(t *testing.T) {
 		f := newFake(t, 2)
 		b := open(t, f, func(cfg *Config) { cfg.Workload, cfg.Keys = KV{Family: "string", Writes: 30}, 1 })
 		cold := (b.partitionOf(int(b.spaces[0].slots[0])) + 1) % fakePartitions
-		until := time.Now().Add(outage)
-		down := func(p int) bool { return p == cold && time.Now().Before(until) }
+		met := false // something is waiting for that partition
+		down := func(p int) bool {
+			met = met || p == cold
+			return p == cold
+		}
 		f.change(func() {
 			if f.fault = instead(func(args []string) bool { return down(partitionOf(args[1])) }, answer("-CLUSTERDOWN\r\n")); streams {
-				f.fault = fault{event: func(p int, _ *int, _ *resp.Writer) (int, bool) { return 0, down(p) }}
+				preloaded := len(f.logs[cold])
+				f.fault = fault{event: func(p int, _ *int, _ *resp.Writer) (int, bool) { return 0, len(f.logs[p]) > preloaded && down(p) }}
 			}
 		})
-		r := runClean(t, b, load.Shape{Rate: 100, Connections: 2, Pipeline: 1, Duration: time.Second})
+		r := runThrough(t, b, load.Shape{Rate: 100, Connections: 2, Pipeline: 1}, func() {
+			f.await(func() bool { return met })
+			time.Sleep(outage)
+			f.change(func() { f.fault = fault{} })
+			f.awaitWrites()
+		})
 		wait := r.WriteWait
 		if streams {
 			wait = r.StreamWait
@@ -381,7 +400,11 @@ func TestAnOpenLoopCountsTimeInTheQueue(t *testing.T) {
 	f := newFake(t, 1)
 	b := open(t, f, func(cfg *Config) { cfg.Consumers, cfg.Probe = 0, false })
 	f.change(func() { f.frozen[0] = true })
-	time.AfterFunc(time.Second, func() { f.change(func() { f.frozen[0] = false }) })
+	go func() {
+		f.awaitStuckLoad()
+		time.Sleep(time.Second)
+		f.change(func() { f.frozen[0] = false })
+	}()
 	// Only one request is ever in flight, yet all that were due in the first half second waited at least another half.
 	r, err := b.Run(t.Context(), load.Shape{Rate: 1000, Connections: 1, Pipeline: 1, Duration: 500 * time.Millisecond})
 	if err != nil {

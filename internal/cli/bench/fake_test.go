@@ -161,6 +161,18 @@ func (f *fake) awaitWrites() {
 	f.await(func() bool { return f.asked["SET"] > before+300 })
 }
 
+// awaitStuckLoad returns once a frozen node has got a request of the workload.
+func (f *fake) awaitStuckLoad() {
+	f.await(func() bool {
+		for command := range f.stuck {
+			if command != "CLUSTER" && !strings.HasPrefix(command, "CHANGES.") {
+				return true
+			}
+		}
+		return false
+	})
+}
+
 func (f *fake) handle(s *fakeSession, args []string) []byte {
 	f.mu.Lock()
 	defer f.mu.Unlock()

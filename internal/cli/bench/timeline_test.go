@@ -12,9 +12,12 @@ func TestATimelineChargesAnOutageToTheRequestsThatWereDueInIt(t *testing.T) {
 	f := newFake(t, 3)
 	b := open(t, f, func(cfg *Config) { cfg.Probe, cfg.Timeout = false, time.Minute })
 	frozen, moved := make(chan int64, 1), make(chan int64, 1)
-	time.AfterFunc(200*time.Millisecond, func() {
+	// With one request in flight to each node, nearly all of the outage is spent in the client's queue.
+	r := runThrough(t, b, load.Shape{Rate: 2000, Connections: 3, Pipeline: 1, Resend: true, Trace: true}, func() {
+		f.awaitWrites()
 		f.change(func() { f.frozen[0] = true })
 		frozen <- load.Now()
+		f.awaitStuckLoad()
 		time.Sleep(time.Duration(outage))
 		moved <- load.Now()
 		f.change(func() {
@@ -22,10 +25,9 @@ func TestATimelineChargesAnOutageToTheRequestsThatWereDueInIt(t *testing.T) {
 				f.owners[p] = max(owner, 1)
 			}
 		})
+		f.awaitWrites()
 	})
-	// With one request in flight to each node, nearly all of the outage is spent in the client's queue.
-	r := run(t, b, load.Shape{Rate: 2000, Connections: 3, Pipeline: 1, Duration: 1500 * time.Millisecond, Resend: true, Trace: true})
-	if len(r.Violations) > 0 || r.GivenUp > 0 || r.Errors["abandoned"] == 0 {
+	if r.GivenUp > 0 || r.Errors["abandoned"] == 0 {
 		t.Fatalf("violations %v, errors %v, %d given up", r.Violations, r.Errors, r.GivenUp)
 	}
 	from, until := <-frozen+load.Step, <-moved
