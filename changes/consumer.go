@@ -264,6 +264,16 @@ func (c *Consumer) Positions() Positions {
 	return positions
 }
 
+// AwaitPositions returns once Positions has every partition that this process is to follow. For a named consumer,
+// Follow may return before that.
+func (c *Consumer) AwaitPositions(ctx context.Context) error {
+	c.r.mu.Lock()
+	defer c.r.mu.Unlock()
+	return c.r.await(ctx, func() bool {
+		return (c.group == nil || c.group.joined()) && c.all(func(s *stream) bool { return s.placed })
+	})
+}
+
 // History returns the id of the cluster's data, which every event carries too.
 func (c *Consumer) History() ID { return c.r.history }
 

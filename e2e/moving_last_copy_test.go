@@ -222,6 +222,7 @@ func TestTheWayBackNoticesEveryLossInRedis(t *testing.T) {
 		}
 		if loss == "while it is stopped" {
 			m.must(following.stop())
+			m.do(m.baton(0), "SET later 1") // in a partition that loses nothing
 		}
 		m.must(s.Restart(m.ctx))
 		s.client = m.asOwner(s.Addr)

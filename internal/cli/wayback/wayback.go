@@ -15,6 +15,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
+	"maps"
 	"slices"
 	"time"
 
@@ -28,6 +29,7 @@ import (
 const (
 	auditEvery, reportEvery  = 2 * time.Second, 10 * time.Second
 	commitPatience           = 500 * time.Millisecond // a partition that is down must not hold up the rest
+	claimPatience            = 2 * time.Second        // likewise
 	firstRetry, slowestRetry = 50 * time.Millisecond, 5 * time.Second
 	// mostRestarts keeps two ways back that fill one Redis from overtaking each other for ever.
 	mostRestarts = 3
@@ -125,6 +127,9 @@ func (f *follower) follow(ctx context.Context) error {
 		return err
 	}
 	defer consumer.Close()
+	if err := f.checkName(ctx, consumer); err != nil {
+		return err
+	}
 	defer f.tally.report(f.Logger, 0)
 	f.Logger.Info("following")
 	for {
@@ -194,14 +199,34 @@ func (f *follower) deliver(ctx context.Context, events []changes.Event, progress
 	return f.persist(ctx, func() error { return f.record(events) })
 }
 
-// audit fails if Redis has lost anything, or is no longer ours. It also commits the positions of quiet partitions.
-func (f *follower) audit(ctx context.Context, consumer *changes.Consumer) error {
+// standsOf returns the sequence at which each stream stands, unless it needs a snapshot.
+func standsOf(consumer *changes.Consumer) map[int]uint64 {
 	stands := map[int]uint64{}
 	for p, position := range consumer.Positions() {
 		if !position.NeedsSnapshot {
 			stands[p] = position.Seq
 		}
 	}
+	return stands
+}
+
+// checkName fails if the name is ahead of a place. Nothing else shows that Redis has lost changes, with their places,
+// since the last run. It comes first, or other partitions' changes would be written over what is left.
+func (f *follower) checkName(ctx context.Context, consumer *changes.Consumer) error {
+	if f.Name == "" || len(f.places) == 0 {
+		return nil
+	}
+	claiming, cancel := context.WithTimeout(ctx, claimPatience)
+	defer cancel()
+	_ = consumer.AwaitPositions(claiming) // an audit sees to a partition that is down, and Poll to any other error
+	stands := standsOf(consumer)
+	maps.DeleteFunc(stands, func(p int, _ uint64) bool { return f.places[p] == nil })
+	return f.persist(ctx, func() error { return f.requirePlaces(stands) })
+}
+
+// audit fails if Redis has lost anything, or is no longer ours. It also commits the positions of quiet partitions.
+func (f *follower) audit(ctx context.Context, consumer *changes.Consumer) error {
+	stands := standsOf(consumer)
 	err := f.persist(ctx, f.checkRedis)
 	if err == nil {
 		err = f.persist(ctx, func() error { return f.requirePlaces(stands) })
