@@ -183,3 +183,23 @@ func TestAFollowerThatIsStoppedShortOfNowFails(t *testing.T) {
 	following.signal(syscall.SIGTERM)
 	following.fails("before it had caught up")
 }
+
+// The old primary has gone past the fork, so it copies its successor whole, and then has nothing of the old stream.
+func TestImportDoesNotResumeFromAPrimaryThatHasBecomeAReplica(t *testing.T) {
+	m := newMove(t)
+	s := m.source()
+	replica := m.replicaOf(s)
+	importing := m.importing(s)
+	m.awaitKey(replica.client, "streamed")
+	importing.signal(syscall.SIGSTOP)
+	m.do(replica.client, "REPLICAOF NO ONE", "SET early 1")
+	m.do(s.client, "PUBLISH __sentinel__:hello "+strings.Repeat("x", 1000), "REPLICAOF "+strings.Replace(replica.Addr, ":", " ", 1))
+	m.awaitKey(s.client, "early")
+	replica.Freeze() // so no survey finds the successor
+	importing.signal(syscall.SIGCONT)
+	importing.await("no longer a primary")
+	replica.Thaw()
+	m.awaitKey(m.baton(0), "early")
+	m.must(importing.stop())
+	m.wantSame("after the failover", m.contents(replica.client), m.contents(m.baton(0)))
+}

@@ -181,6 +181,14 @@ func (s *shard) ask(do func() error) (err error) {
 
 // greet asks for the stream from where it was left.
 func (s *shard) greet(link *redisio.Conn) error {
+	// The survey may be older than a failover. A replica would offer a snapshot, where its primary could resume.
+	reply, err := link.Call("INFO", "replication")
+	if err != nil {
+		return err
+	}
+	if redisio.ParseInfo(reply)["role"] != "master" {
+		return errors.New("it is no longer a primary")
+	}
 	// Not every server or user has these.
 	_, _ = link.Call("CLIENT", "SETNAME", redisio.ImportName)
 	_, _ = link.Call("REPLCONF", "version", knownValkey)
