@@ -49,7 +49,7 @@ func run(t *testing.T, b *Bench, shape load.Shape) *Report {
 }
 
 // runUntil doubles a run's length until it does enough, which depends on the machine. None may find a violation.
-func runUntil(t *testing.T, b *Bench, shape load.Shape, enough func(*Report) bool) *Report {
+func runUntil(t *testing.T, b *Bench, shape load.Shape, enough func(*Report) bool) {
 	t.Helper()
 	for ; ; shape.Duration *= 2 {
 		report := run(t, b, shape)
@@ -57,7 +57,7 @@ func runUntil(t *testing.T, b *Bench, shape load.Shape, enough func(*Report) boo
 			t.Fatalf("violations: %v", report.Violations)
 		}
 		if enough(report) && report.Ops > 0 {
-			return report
+			return
 		}
 		if shape.Duration > 10*time.Second {
 			t.Fatalf("a run of %v did too little: %+v", shape.Duration, report)
@@ -65,9 +65,9 @@ func runUntil(t *testing.T, b *Bench, shape load.Shape, enough func(*Report) boo
 	}
 }
 
-func runClean(t *testing.T, b *Bench, shape load.Shape) *Report {
+func runClean(t *testing.T, b *Bench, shape load.Shape) {
 	t.Helper()
-	return runUntil(t, b, shape, func(*Report) bool { return true })
+	runUntil(t, b, shape, func(*Report) bool { return true })
 }
 
 // runThrough runs until events has returned. It may find no violation.

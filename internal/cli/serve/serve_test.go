@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -159,9 +160,13 @@ func serving(t *testing.T, dir, args string, log io.Writer) (*scriptedNode, func
 	}
 }
 
+// freePorts draws them from above those of package testcluster, and below those that kernels give to connections.
 func freePorts(t *testing.T) (args string) {
 	for _, flag := range []string{"--listen", "--peer-listen", "--http-listen"} {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
+		l, err := net.Listener(nil), errors.New("no port was tried")
+		for port := 30_000 + rand.IntN(2000); err != nil && port < 32_768; port++ {
+			l, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+		}
 		if err != nil {
 			t.Fatal(err)
 		}
