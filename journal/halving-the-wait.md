@@ -121,7 +121,7 @@ We are at 67 and 25, so **both targets are missed.** These designs were reasoned
 | [Epochs open in one round trip](offers.md) | It is the first design in the table above. |
 | Streams wait 10 ms and half the time for which requests were held up, and 35 at most | A kill leaves little backlog, so its streams had waited about 20 ms for nothing. A freeze's wait as long as before. |
 
-The last two were not timed apart. All three then took turns with 1b2439f8, at 150,000 operations a second through a gateway, with five kills and five freezes on each of four clusters.
+The last two were [timed apart later](#six-designs-each-by-itself). All three then took turns with 1b2439f8, at 150,000 operations a second through a gateway, with five kills and five freezes on each of four clusters.
 **The host was busy.** In a run of about 70 s the machine's cores waited for it for 3 to 102 s in all with 1b2439f8, and for 3 to 315 with 8cb4d78c. In the quiet sittings that was mostly under 1.
 
 | Median / worst of 20 trials | 1b2439f8 | 8cb4d78c |
@@ -147,4 +147,22 @@ Just before these changes, c3afa3ea took turns with 1b2439f8 in a quiet sitting,
 One round trip less leaves the floors at about 47 and 10 ms. A kill's target is about a calm trial's slowest request, which was 14 to 28 ms in that sitting.
 From a verdict on a killed controller to the map took 5 to 7 ms, of which deciding is about 1. We did not shorten that, nor make a false failover cheaper in any way but the epochs.
 
-On sixty machines, a node whose host took much of its time was found slow nine times in five minutes. It seems well while it has no roles, and its strikes lapse after 10 s. A longer probation for slowness was not tried.
+On sixty machines, a node whose host took much of its time was found slow nine times in five minutes. [That has been mended](bugs/slow-node-kept-getting-its-roles-back.md).
+
+## Six designs, each by itself
+
+At 6d6e19e0 six switches changed from trial to trial, through half of their combinations, in 36 kills and 36 freezes. The load was as above, and the cores waited up to 45 s in a run of 85.
+Each cell is the median without the design and with it, whatever the others were, in ms. Only those in bold differ by over twice their standard error.
+
+| Design | Kill | Freeze | Slowest request of a kill's fills | Write p99 while healing, over before: kill; freeze | Also |
+|---|--:|--:|--:|--:|---|
+| Epochs open in one round trip (kept) | 27, 26 | 71, 70 | 35, 32 | 1.9, 2.0; 1.8, 2.0 | A kill's epochs open in **11.2, 7.6** |
+| Streams wait from 10 ms, not always 35 (kept) | 26, 30 | 71, 70 | 35, 33 | 2.0, 1.9; 1.9, 1.9 | A kill's slowest stream takes **65, 48** |
+| A link's turns do not grow with its backlog | 25, 29 | 69, 72 | 32, 37 | 1.9, 2.1; 1.9, 2.0 | |
+| Catching up has 48 KiB in flight, not 512 | 25, 26 | 70, 70 | 33, 33 | 1.9, 2.0; 1.7, 2.1 | |
+| Waves of 16 fills every 25 ms, not 64 every 100 | 27, 26 | 72, 70 | 33, 34 | 1.9, 1.9; 2.0, 1.7 | A freeze leaves two copies for **1.8, 2.1** s |
+| Four times the garbage allowed | 28, 25 | 71, 70 | 36, 32 | 2.2, 1.7; 2.1, 1.7 | |
+
+We had expected most from short turns, since a write in a backlog passes through a worker five times, and from small packets, since a wave's records reach one worker all at once. Both guesses were wrong.
+One round trip does what it was built for, but the slowest request hardly feels it. The shorter wait of streams may cost a kill 4 ms, which these trials cannot tell from noise.
+More garbage leaned the right way in every column, as it did [once before](healing.md#a-restarted-node-loads-first). It does not reach 1.5 either, and lets the heap grow to five times what is live, so we left it out. `GOGC=400` gives it to a node with memory to spare.

@@ -64,6 +64,32 @@ Fills now wait for the load, which cost 0.6 s more on two copies. They wait for 
 
 With cores to spare, p99 rises 1.3 times, which meets the target of 1.5. On six it does not. What is left there is the control loops, of which ticks took 190 ms and the controller's decisions 130, the collector, and the Raft file's syncs. We did not shorten those.
 
+## A report for each copy
+
+Healing's slowest request was then still 43 ms against 1b2439f8's 35, on a busy host. We profiled all processes of both commits through six kills each, and took away what they spent before the fault.
+
+| Extra processor time for one healing, ms | 1b2439f8 | 8ec89440 | 66c42d83 |
+|---|--:|--:|--:|
+| The controller's decisions | 72 | 337 | 80 |
+| Ticks | 63 | 158 | 178 |
+| Loading the copies | 280 | 294 | 349 |
+
+A loading node lists its unloaded copies in its report, so each copy that it loaded was news. For each such report the controller went through the 768 partitions that lacked the node, and decided nothing.
+That news now waits for the next regular report. So our first suspicion of the control loops had been partly right, and we had dropped it too soon.
+
+The three then took turns on a quiet host, for 15 kills each, at 150,000 operations a second. The stages are the range of three runs' medians.
+
+| Slowest request, ms | 1b2439f8 | A report for each copy | Without |
+|---|--:|--:|--:|
+| All of healing; median / worst | 36 / 46 | 34 / 44 | 30 / 37 |
+| Until the first fill | 17 to 24 | 19 to 21 | 16 to 20 |
+| While filling | 33 to 37 | 30 to 37 | 26 to 33 |
+| While handing over | 17 to 19 | 15 to 20 | 15 to 23 |
+| Afterwards | 15 to 20 | 17 to 22 | 17 to 21 |
+
+**The regression did not show on a quiet host, even without the fix.** The wasted time is real, and would cost more where cores are short, but we have not shown that it made the 43.
+Only the fills stand out from a calm. Each opens two epochs, and its records are logged and applied by a worker that every write already waits for. [Smaller waves and packets](halving-the-wait.md#six-designs-each-by-itself) did not help.
+
 ## Where a pause goes
 
 Joining the nodes' logs splits each pause in three. In a run with a p50 of 21 ms and a p99 of 82, the medians were 10 ms from parking until the controller's

@@ -23,4 +23,4 @@ Only the last was built. It needs level 4, and costs sending the unsaved records
 **A member read its active's clock by the round trip that is now gone.** We first reused the link's last reading. A test of a clock that had stood still for a second then moved the partition's time by 750 ms.
 The offer now carries the clock, and is declined unless that fits the last reading. That alone would have failed when it matters: after hours of calm the reading has drifted, so every offer of the first failover would be declined. Heartbeats therefore keep it fresh.
 
-[Halving the wait](halving-the-wait.md#a-third-look) has the figures.
+[Halving the wait](halving-the-wait.md#six-designs-each-by-itself) has the figures: by itself, it takes the opening of a kill's epochs from 11.2 ms to 7.6.
