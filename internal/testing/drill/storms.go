@@ -156,8 +156,9 @@ func (d *Drill) churnAndKill(ctx context.Context, handOvers, kills int) (rate fl
 // consumers keep opening streams from the start, a few partitions at a time. No role change or
 // stream request may take over the Limit.
 func Churn(handOvers, kills, backfillers int) Script {
-	const historyBytes, streamsEach = 16 << 20, 8
+	const streamsEach = 8
 	return func(ctx context.Context, d *Drill) error {
+		historyBytes := int64(max(len(d.Nodes()), 4)) * 4 << 20 // a quiet node writes no history file for under 4 MiB
 		if err := errors.Join(d.Ballast(ctx, historyBytes, 4096), d.awaitHistory(ctx)); err != nil {
 			return err
 		}
