@@ -43,6 +43,9 @@ Memory is **not bounded**: it is about 1 KiB for each call of these records. It 
 - each mark, each counter, and each key that a sweep found;
 - a vertex of 40 bytes for each call, and its edges, if any transaction crosses slots.
 
+In a record of 456,000 calls on 16 partitions, the live heap was 36 MiB after sorting, 92 to 180 while a partition was judged, and 68 at the end. Of that last figure the graph was 24 and the marks 3.
+So moving those two to disk would gain under a sixth. Any bound needs a partition's streams, history and searches to be judged in windows of time.
+
 The next step is a shelf for each group, with its calls and changes. Replay would keep only each group's present keys, and the order of a connection's calls would be
 judged from the ranges of sequences that fit each read. Marks can be joined on shelves by their hash. The graph can be sorted by time on disk, and a vertex dropped once all before it are.
 `baton-faults run` also keeps its events in memory until it ends, though `record` writes them as it goes.

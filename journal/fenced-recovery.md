@@ -20,7 +20,7 @@ A failover needs no fence, since one member that seals stops the whole set. A fo
 | A lease from the controller | Every partition would stop whenever there was no controller, as with two of four nodes down. Not built. |
 | Each node asks half the voters | Needs no controller, but is 100,000 questions a round with a thousand nodes. |
 | The controller asks, and others take what is left of a neighbour's permit | Built, and wrong. An active that woke with its clock stopped gave its replica nine more seconds, and the two served again. Its test had passed only because the pause let the clock run. |
-| The controller asks, and a neighbour confirms a question once it has had a later answer itself | Chosen. No node relies on another's clock. It is two messages a second for a node, and a permit arrives up to three seconds old. A voter whose permit is half used falls back on asking all. |
+| The controller asks, and a neighbour confirms a question once it has had a later answer itself | Chosen. No node relies on another's clock. It is two messages a second for a node, and a permit arrives up to three seconds old. A voter whose permit is half used falls back on asking all, though [many take turns](large-cluster-outage.md). |
 
 Half the voters are enough, since any half meets the majority that committed the fence. A voter answers by its log and not by its map, as it may not have heard of the commit.
 A change of voters is a fence too, or a node could go on asking the old ones.

@@ -125,3 +125,17 @@ They were timed by a light on-sale's slowest request, which was 0.2 to 0.5 s in 
 
 Both closed loops had 180 connections to each node, with 32 requests in flight on each. No check of the load failed. The longest wait of a probe was 4.2 s, as the 13 machines came back.
 At dbf8663, `baton-faults check` passed a record of 231,000 calls through both faults. It was not given their times, so it did not judge waits.
+
+## A thousand nodes that stopped
+
+These had the load of [the present figures](../docs/fleet.md#a-thousand-nodes), before [the voters took turns](large-cluster-outage.md).
+
+| Cluster | Served a second for each node | Failovers from the layout on, in about 2.5 minutes |
+|---|---|---|
+| 64 nodes at b99857c4, three runs | 5,800 to 6,300 | None under the load |
+| 984 nodes with 4b0625c0's forwarders | About 4,300, which **misses** the target of 0.9 times that | 175, and three changes of controller; the target is none |
+| The same again | About 4,000, and **nothing after half a minute** | 271, and then no controller |
+| 1,000 nodes of 1b2439f8 | About 6,300 | Not counted. The controller did not change under the load. |
+
+Most of those failovers came before the timed load, and many were of a few starved machines. `baton init` did not see any of these large clusters healthy within 36 s, where 1b2439f8 took 24.
+Through a seed whose machine was starved, forming took 70 and 140 s.

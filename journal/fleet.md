@@ -325,4 +325,4 @@ We first blamed the permits' own traffic, and lost a quarter of an hour by tryin
 **A forwarder linked to every node as soon as it had one command,** so a wave of role changes asked for a million encrypted links. Above 16 nodes it now dials only those that it has requests for.
 
 That is not the whole cause, and the later runs also had a better seed, so its gain is not certain. Each stop followed a change of controller. Our guess is that an election among 101 voters then needs more new connections than starved machines can make within their timeouts, and that each failure is dialled again at once.
-A profile of that state is the next step. A node's courier still links to every node, which matters if direct clients publish on a cluster of this size.
+[That was a part of it](large-cluster-outage.md).
