@@ -116,6 +116,20 @@ func TestHeavyCommandsDoNotStallOtherPartitions(t *testing.T) {
 	client := redis.NewClient(&redis.Options{Addr: c.Active("{big}").Addr, ReadTimeout: -1, MaxRetries: -1})
 	defer client.Close()
 	conn.Want(":1", "ZADD", "{big}ranks", "inf", "last")
+	// A partition holds writes back while a replica applies a heavy one, and refuses those that have waited for 4 s.
+	// The first write may pass before the replicas have said so.
+	awaitReplicas := func() {
+		passes := func() bool {
+			r := conn.Call("INCR", "{big}probe")
+			if r.Kind != ':' && !strings.Contains(r.Text, "too busy") {
+				t.Fatalf("a write between heavy ones gave %s", r)
+			}
+			return r.Kind == ':'
+		}
+		for range 2 {
+			soon(t, "the replicas to catch up", passes)
+		}
+	}
 	for _, heavy := range []struct {
 		covers int
 		args   []any
@@ -126,6 +140,7 @@ func TestHeavyCommandsDoNotStallOtherPartitions(t *testing.T) {
 		// Half is the slowest range to remove. Nearly all takes only as long as a few of the bystander's writes.
 		{members / 2, []any{"ZREMRANGEBYRANK", "{big}ranks", 0, members/2 - 1}},
 	} {
+		awaitReplicas()
 		args := heavy.args
 		served := servedDuring(t, c, "{big}", func() {
 			reply, err := client.Do(t.Context(), args...).Result()
@@ -138,8 +153,11 @@ func TestHeavyCommandsDoNotStallOtherPartitions(t *testing.T) {
 		}
 	}
 	servedDuring(t, c, "{big}", func() {
+		awaitReplicas()
 		conn.Want(":"+strconv.Itoa(members/2), "ZREMRANGEBYRANK", "{big}ranks", "0", "-2")
+		awaitReplicas()
 		conn.Want("+OK", "RENAME", "{big}both", "{big}kept")
+		awaitReplicas()
 		conn.Want(":1", "DEL", "{big}set")
 	})
 	if now := c.Partition("{big}").Epoch; now != epoch {
