@@ -244,7 +244,7 @@ func TestImportLoadsAnewAndRepeatsAFlushWhenItMirrors(t *testing.T) {
 	importing.await("loaded anew")
 	m.awaitKey(m.baton(0), "later")
 	soon(t, "the sweep", func() bool { return m.baton(0).Exists(m.ctx, "gone").Val() == 0 })
-	importing.await("msg=following")
+	importing.awaitReload()
 	m.must(importing.stop())
 	m.wantSame("after a gap", m.contents(s.client), m.contents(m.baton(0)))
 

@@ -114,6 +114,13 @@ func (b *background) await(text string) {
 	soon(b.t, text, func() bool { return b.said(text) })
 }
 
+// awaitReload returns once an import has loaded anew and follows again. A stop before that rightly fails.
+func (b *background) awaitReload() {
+	b.t.Helper()
+	reloaded := regexp.MustCompile(`(?s)loaded anew.*msg=following`)
+	soon(b.t, "the end of the new load", func() bool { return reloaded.Match(b.output.read()) })
+}
+
 func (b *background) signal(s syscall.Signal) {
 	if noError(b.t, b.cmd.Process.Signal(s)); s == syscall.SIGSTOP {
 		testcluster.AwaitStopped(b.cmd.Process.Pid)

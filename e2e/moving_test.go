@@ -231,6 +231,9 @@ func TestImportFollowsAFailoverThatLosesWrites(t *testing.T) {
 		old.Kill()
 		m.do(successor, "REPLICAOF NO ONE", "SET later 1")
 		soon(t, "the failover", func() bool { return m.baton(0).Exists(m.ctx, "later").Val() == 1 })
+		if lost == "in the stream" {
+			importing.awaitReload()
+		}
 		m.must(importing.stop())
 		m.wantSame("with a write lost "+lost, m.contents(successor), m.contents(m.baton(0)))
 		if reloaded := importing.said("loaded anew"); reloaded != (lost == "in the stream") {

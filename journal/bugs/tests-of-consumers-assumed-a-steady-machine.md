@@ -10,3 +10,7 @@
 | An import keeps up with a load that no disk slows. With slow syncs it fell ever further behind. | The load rests once the import is 3 MiB behind. |
 | A load has begun when a timer that was set before it fires. | The outage is timed from when the load meets it, and the load ends after it. |
 | A port that the kernel chose stays free once it is closed. | Ports from below the kernel's range. |
+| A load is over once its last key shows. An import that is stopped before its sweep has ended rightly fails. | Wait until it follows again. |
+| A run of 100 ms sends something. | A run that sent nothing does not count. |
+
+**What remains.** With slow syncs and paused processes together, `TestImportFollowsWhatBatonCannotRun` once outlasted its 20 s. The import then followed about 15 writes a second. The likely cause is that it waits for two syncs at each offset at which a copy falls due.

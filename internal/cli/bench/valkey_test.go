@@ -45,7 +45,11 @@ func TestEveryWorkloadPassesOnValkeyUntilItLosesItsData(t *testing.T) {
 			if err := server.FlushAll(t.Context()).Err(); err != nil {
 				t.Fatal(err)
 			}
-			if r := run(t, b, closedLoop(100*time.Millisecond)); len(r.Violations) == 0 {
+			r := new(Report)
+			for r.Ops == 0 && len(r.Errors)+len(r.Violations) == 0 { // a stall may outlast a run
+				r = run(t, b, closedLoop(100*time.Millisecond))
+			}
+			if len(r.Violations) == 0 {
 				t.Error("the loss went unnoticed")
 			}
 		})
