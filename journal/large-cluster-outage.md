@@ -54,6 +54,9 @@ We took each part out of the finished build in turn. These are the two tests of 
 **Patience gains nothing there.** On 240 nodes at 200 µs it cut the dials of replication links from about 800 a second to 100. But until turns could be passed it made permits worse, since a timeout had been the only thing that shed candidates.
 Keeping upstreams shows with 16 s of round trips near 1.5 s: 86 of the 139 subscribers were taken for failed, and not 137. Only holding on to the new upstream had gained nothing.
 
+A round of candidates now takes 19 s among 101. At first a bare majority in which only one voter had the last entry waited for that one's turn, which broke P5. A voter now brings its turn forward when two candidates in a row lack some of its log.
+That election takes 1.7 s, or 3.6 under heavy delays. The fleet's runs were made before this.
+
 Two designs were not built. Keeping all voters connected is 200 sockets on each for a rare event. Fixed pollers need no turns, but all of them may be among the half that is gone.
 
 **Cost.** An election whose first candidates are dead is slower: among 101, three cost 190 ms and not 90. If the first dozen pollers are all silent and no controller can be elected, permits can end until a live one's turn. With half the voters gone that is about one case in 4,000.

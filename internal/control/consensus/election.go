@@ -32,7 +32,8 @@ type election struct {
 	campaignAt  host.Instant
 	attempts    int
 	yielded     bool         // it has let another go first since it last stood
-	rivalAt     host.Instant // when it last heard another candidate
+	rivalAt     host.Instant // when it last heard a candidate that it could support
+	outdone     int          // the candidates since then, or since it last stood, whose logs were behind its own
 	unhurriedAt host.Instant // when the disk last had nothing to write
 	tickAt      host.Instant
 
@@ -156,7 +157,7 @@ func (g *Group) runElection(now host.Instant) host.Instant {
 	}
 	if g.Leader() != 0 {
 		if until := g.heardAt.Add(g.allowedSilence() + 2*g.slowness(now)); now < until && g.heardAt != 0 {
-			g.leader, g.vacantAt, g.attempts = g.Leader(), 0, 0
+			g.leader, g.vacantAt, g.attempts, g.outdone = g.Leader(), 0, 0, 0
 			return until
 		}
 		_ = g.raft.ForgetLeader()
@@ -174,12 +175,24 @@ func (g *Group) runElection(now host.Instant) host.Instant {
 	if now >= g.campaignAt {
 		_, voters := g.turn()
 		g.campaignAt, g.yielded = now.Add(g.turns(max(voters, 3), voters)), false
+		g.outdone = 0
 		passes := g.passesTurn(now)
 		if g.current != nil && !g.last().behind(g.floor) && !passes {
 			_ = g.raft.Campaign()
 		}
 	}
 	return min(g.campaignAt, g.askAgain(now))
+}
+
+// noteCandidate brings this voter's turn forward if those before it lack some of its log, since few others may be able to win.
+func (g *Group) noteCandidate(behind bool, now host.Instant) {
+	if !behind {
+		g.rivalAt, g.outdone = now, 0
+		return
+	}
+	if g.outdone++; g.outdone > 1 && g.campaignAt > now {
+		g.campaignAt = now.Add(g.campaignAt.Sub(now) * timing.Few / time.Duration(max(g.voters, timing.Few)))
+	}
 }
 
 // passesTurn mostly leaves starved voters to the candidate that they are busy with. Some stand all the same, since that
@@ -232,12 +245,13 @@ func fromLeader(m *pb.Message) bool {
 // instance by a write that waits for it. So this voter gives up its leader too, once a heartbeat is overdue and most of
 // a timeout has passed. It also lets the candidate go first, but only once, since it may be one that cannot win.
 func (g *Group) heardCandidate(m *pb.Message, state raft.StateType, now host.Instant) {
-	g.rivalAt = now
+	behind := position{m.GetLogTerm(), m.GetIndex()}.behind(g.last())
+	g.noteCandidate(behind, now)
 	overdue := max(g.patience()/ticksPerTimeout+g.timeout()/4, g.timeout()*3/4)
 	if state == raft.StateFollower && now.Sub(g.heardAt) > min(timing.BySize(overdue, g.voters), g.allowedSilence()*3/4)+2*g.slowness(now) {
 		_ = g.raft.ForgetLeader()
 	}
-	if g.Leader() == 0 && !g.yielded && !(position{m.GetLogTerm(), m.GetIndex()}).behind(g.last()) {
+	if g.Leader() == 0 && !g.yielded && !behind {
 		wait, voters := g.turn()
 		g.vacantAt, g.yielded = cmp.Or(g.vacantAt, now), true
 		g.campaignAt = max(g.campaignAt, now.Add(wait+3*g.stagger(voters)))

@@ -76,6 +76,13 @@ func must[T any](v T, err error) T {
 
 // convene returns a group that node 1 leads.
 func convene(t *testing.T, voters int) (*assembly, []*voter) {
+	a := bootVoters(t, voters)
+	a.await("the first election", func(l letter) bool { return l.from == 1 || !l.is(pb.MsgPreVote) }, func() bool { return a.leader() == a.voters[1] })
+	a.agree()
+	return a, a.voters
+}
+
+func bootVoters(t *testing.T, voters int) *assembly {
 	a := &assembly{
 		T: t, world: simhost.NewWorld(1), voters: []*voter{nil}, passes: nothing,
 		leaders: map[uint64]partmap.NodeID{}, votes: map[[2]uint64]uint64{}, committed: map[uint64]uint64{},
@@ -94,9 +101,7 @@ func convene(t *testing.T, voters int) (*assembly, []*voter) {
 	for _, v := range a.voters[1:] {
 		a.restart(v)
 	}
-	a.await("the first election", func(l letter) bool { return l.from == 1 || !l.is(pb.MsgPreVote) }, func() bool { return a.leader() == a.voters[1] })
-	a.agree()
-	return a, a.voters
+	return a
 }
 
 // restart cuts the power and boots again, from an image of a disk if one is given.
