@@ -11,7 +11,7 @@ Our first guess was that a new active posts mail before its listeners are back. 
 
 **Fix.** A read of a key waits for the subscriptions to that name which its user has already sent to that gateway. The gateway looks ahead in a subscriber's input for those.
 That left 2 hangs in 25,539 rounds. In the one that was traced, the `GET` had not waited. A worker need not take its sockets in the order in which their input came, and several workers have no order at all.
-So once a read has had to wait, later reads of keys with its length and start first have every worker act on all its input.
+So once a read has had to wait, later reads of keys with its length and start first have every worker act on all its input. Then none of 30,497 rounds hung, half of them on a gateway of four workers.
 
 | Other options, not built | Why not |
 |---|---|
@@ -22,6 +22,9 @@ So once a read has had to wait, later reads of keys with its length and start fi
 
 **Tests.** `TestAReadOfAChannelsNameFollowsAnEarlierSubscription` and `TestAReadFollowsASubscriptionThatIsUnreadInItsSocket`. Those beside them show what a read does not wait for.
 
-**Cost.** Such a read waits for the subscription, and about a millisecond more. Other reads pay a few atomic loads, and two hashes on a gateway that has such clients. Neither was measured.
+**Cost.** Such a read waits for the subscription, and about a millisecond more. An independent tester (a model) measured two further costs, in two runs each on a busy machine:
+
+- One read that waits slows all keys of its length and first 8 bytes, for as long as the gateway runs. Their `GET`s fell by 10 to 30%.
+- Each read of a pipeline waits afresh. 1,000 `GET`s of a key whose channel had subscribers coming and going took 0.1 and 0.7 s, against 3 ms.
 
 **What is left.** Nothing orders two gateways, or a node's own connections. `TestKnownIssueAReadPassesASubscriptionOnAnotherGateway` shows the first. And until a gateway has held one such read, one can pass a subscription that is still in its socket.
