@@ -60,7 +60,8 @@ func (tx *Tx) deadlinesTx() *Tx {
 }
 
 func (tx *Tx) fieldsMayBeDue() bool {
-	return tx.store.deadlines != nil && isDue(tx.store.deadlines.keys.nextDeadline(), tx.now) && !tx.replaying
+	d := tx.store.deadlines
+	return d != nil && (isDue(d.keys.nextDeadline(), tx.now) || tx.now < d.putOffUntil) && !tx.replaying
 }
 
 // allFieldsAreDue reports whether a key is as good as gone, because it is a hash with nothing but due fields.

@@ -69,6 +69,30 @@ func TestACommandOnNamedFieldsExpiresOnlyThose(t *testing.T) {
 	requireHolds(t, "replica", replica, readStore(t, active))
 }
 
+func TestAFieldThatFellDueOnLoanIsGoneAsSoonAsItsHashIsBack(t *testing.T) {
+	for now := int64(100); now < 100+2*heldRecheckMs; now++ {
+		for name, shows := range map[string]func(*Tx) bool{
+			"Get": func(tx *Tx) bool { return tx.Get(seatMap).Exists() },
+			"GetFields": func(tx *Tx) bool {
+				v, _ := tx.GetFields(seatMap, [][]byte{[]byte("0")}, 1)
+				return v.Exists()
+			},
+		} {
+			active, replica := holdSeats(t, 1, "ada")
+			tx := active.Begin(100, nil)
+			tx.Held = Held{string(seatMap): 1}
+			tx.ExpireDue(10)
+			if changes := mirror(t, tx, replica); len(changes) > 0 {
+				t.Fatal("it expired while it was on loan")
+			}
+			if tx = active.Begin(now, nil); shows(tx) {
+				t.Errorf("%s shows it at %d", name, now)
+			}
+			tx.Abort()
+		}
+	}
+}
+
 func TestACommandRunsAgainUntilItHasSeenNoDueField(t *testing.T) {
 	const seats = 50_000
 	for _, long := range []bool{false, true} {

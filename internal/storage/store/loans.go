@@ -42,6 +42,7 @@ func (tx *Tx) putsOff(s *Store, key []byte) bool {
 	}
 	p := s.find(key)
 	p.segment.note(p.index, tx.now+heldRecheckMs)
+	s.putOffUntil = max(s.putOffUntil, tx.now+heldRecheckMs)
 	return true
 }
 
