@@ -4,8 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync/atomic"
-	"time"
 
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cluster/admin"
@@ -33,10 +31,7 @@ func (a *actives) ask(ctx context.Context, status *admin.Status, partitions []in
 			batches[batch[0]] = batch
 		}
 	}
-	var n atomic.Int64
-	t0 := time.Now()
 	err := a.each(ctx, status, slices.Collect(maps.Keys(batches)), func(ctx context.Context, conn *client.Conn, first int) error {
-		time.Sleep(time.Duration(n.Add(1)-1)*6*time.Millisecond - time.Since(t0))
 		var commands [][]any
 		for _, p := range batches[first] {
 			commands = append(commands, q.command(p))

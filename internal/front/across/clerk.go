@@ -13,7 +13,7 @@ import (
 )
 
 // reviewTime is how often the clerk looks at a desk that is not idle.
-const reviewTime = 200 * time.Millisecond
+const reviewTime = 20 * time.Millisecond
 
 // clerk does what no transaction is left to do. It repays the debts of earlier actives, asks about loans that may be
 // orphans, and has debts settled.

@@ -12,7 +12,7 @@ import (
 
 const (
 	// Debts that are repaid wait for so long, or until they are so large, so that one record settles many.
-	settleAfter = 9000 * time.Millisecond
+	settleAfter = 200 * time.Millisecond
 	settleBytes = 1 << 20
 )
 
