@@ -71,7 +71,6 @@ These runs were on a quiet host, in turn, with `--rate 60000 --duration 8s`. Tha
 | Slowest write at a kill | 1.1 | 0.94, 1.13 | 0.87, 1.13 |
 
 The ranges overlap, so three runs do not prove the gain. The p99 misses its target, and the others meet theirs only at the median.
-Not tried: a check for new databases that is cheaper than a whole status for each mark.
 
 ### A backup and a restore
 
@@ -126,7 +125,44 @@ The host was overloaded, so these say nothing of latency or throughput. Each tra
 | A restore | 3.9 (3.9 to 4.2) | 3.2 (3.2 to 3.5) |
 
 All three miss. Taking turns gained a backup nearly nothing here, where the nodes share their cores and disk. It has not been measured on separate machines.
-Spreading the reads added 0.18 s to the age and showed no gain, so it was reverted. It deserves a run on a quiet host.
+Spreading the reads added 0.18 s to the age and showed no gain, so it was reverted.
+
+### In turns on one cluster
+
+`archive --turns` starts and stops the archiver on one cluster, since two clusters differ by more than it costs. All runs below have the cores above and `--store /dev/shm`, at 841c7c57 or f050c433.
+
+On a quiet host, turns of 10 s still had a p99 of 7 to 361 ms with no archive. That was the benchmark's fault. Its 32 connections allowed 512 requests in flight, which capped the rate at 190,000 a second, and the load queued for them.
+With 256 the peak is 490,000 to 580,000, so the earlier "70%" was at most a quarter of it. The steady load below is 370,000, or 345,000 to 408,000 in the first table's first two rows.
+
+| Write p99, ms, in three runs | Without | With | Ratio |
+|---|--:|--:|--:|
+| Two turns of 10 s, with the archiver on the load's cores | 13, 26, 16 | 35, 22, 30 | 2.8, 0.8, 1.9 |
+| The same, with no status after a mark | the same | 26, 181, 53 | 2.0, 7.0, 3.4 |
+| **One turn of 28 s, on cores of its own** | 15, 12, 14 | 27, 28, 23 | 1.7, 2.3, 1.6 |
+| Two turns of 10 s on those, never renewing the snapshots | 17, 13, 20 | 24, 25, 19 | 1.5, 1.9, 1.0 |
+| The same, with all batches 6 ms apart | the same | 30, 20, 20 | 1.9, 1.5, 1.0 |
+
+No run waited for the host for over a second. So the target of 1.1 is missed, and not because of the status, the renewals or the burst. The commit "Try settling debts late, and spacing all of an archive's questions" has the last row's code.
+
+The next guess was the pause, which under this load took 2.7 ms at the median. The controls met a slower machine, where the load was over 80% of the peak. One run of three waited for 367 s, and is left out.
+
+| Write p99, ms, in two runs of two turns of 8 s | |
+|---|--:|
+| No archive | 22, 28; 18, 19 |
+| Pauses, and nothing else | 24, 45; 27, 35 |
+| Everything but the pause, which gives wrong marks | 38, 56; 40, 31 |
+| `--every 2s` | 85, 75; 50, 60 |
+
+In the median second, the pauses alone had a p99 of 19 ms, as did no archive, and the rest had 34. So most of the cost is in reading the records, and fewer marks are worse.
+
+It is not processor time: in a profile at 120,000 a second, serving the archive took under 2% of the nodes'. But a checkpoint frees its records' memory whether or not the archive has them, and they must then be read from the disk that the journals sync to.
+The nodes' disk reads were 6% of what the archiver received with 15 MB between marks, 53% with three times as much, and all of it with six times. The benchmark's load is the middle case. That those reads make the p99 is inferred, and was not isolated.
+
+**The limit** is the pause, which [cannot go](marks.md#can-the-pause-go). At 70% of capacity, a pause of 3 ms leaves a queue for 7 more. So it touches 1% of a second's writes, and 1.1 is just within reach.
+Not tried: more frequent marks, which cost more pauses; and keeping records in memory until an archive has read them, which needs a bound for an archive that stalls.
+
+**Throughput** flat out, over that without, was 0.98, 0.93 and 0.97 with 32 connections. With 256 it was 0.89, 0.96 and 0.97, in runs that waited for 45, 21 and 1 s. Each is of the medians of three turns of 5 s. So the target of 0.93 is met, but for the noisiest run.
+The slowest request at a kill, and the mark's age, have not been measured at this rate.
 
 ## Known limits
 

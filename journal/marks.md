@@ -18,7 +18,7 @@ The records after each snapshot are in the history, so the cure is to bring ever
 - **The time limit is no part of the proof.** A pause that has run out is still good if no write has begun since. So the first write ends it, and no clock decides whether a mark is valid.
 - **The places are fetched afterwards,** one partition at a time and behind a read's gate. So `RESUME` waits for no disk, and a deposed active gives none.
 
-The backup program sends the pauses itself, and one [lasts under a millisecond](archive.md#small-reads-on-the-worker) at the median. A node could do that with a shorter round trip.
+The backup program sends the pauses itself, and one [lasts under a millisecond](archive.md#small-reads-on-the-worker) at the median, or [about three](archive.md#in-turns-on-one-cluster) near the peak. A node could do that with a shorter round trip.
 
 ## Can the pause go?
 

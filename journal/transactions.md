@@ -77,7 +77,7 @@ A second series, after those changes, met a host that kept the cores waiting for
 A third, at fa669c7f on quiet cores, gave 1.42, 1.44 and 1.42 at a kill, and 1.16, 1.03 and 1.05 at a freeze. The slowest request at a kill was a checkout, at 30 to 36 ms against 21 to 25 for the mix without them.
 
 A fourth, at 226f1c32, had four rounds in each of three runs, whose cores waited for 0.7 to 2.8 s. The slowest request at a kill was 1.21, 1.21 and 1.34: 22 ms against 17 or 18. Both had fallen since the third, and no one change was isolated.
-Others' p99 was 1.31, 1.57 and 1.20: 6.8 to 8.6 ms against 5.2 to 6.2. So that target is missed, and nothing has been tried. The cause is not traced. One suspect is that a command which meets a lent key holds up its partition's queue.
+Others' p99 was 1.31, 1.57 and 1.20: 6.8 to 8.6 ms against 5.2 to 6.2. [The cause](#what-slows-the-others) is their load.
 
 **With no such transactions** the cost is too small for runs in turn to show. On a busy machine, the first version ran the on-sale at 0.93 to 0.97 of the commit before it, in four pairs. It looked at the loans at each save, in a cache line that was otherwise cold, which it no longer does.
 Later, against a build with its tests on the plain path compiled out, four pairs gave 1.00, 0.99, 0.83 and 0.65. The machine's load was not controlled, so that is no proof of 0.99.
@@ -87,3 +87,33 @@ The twelve pairs have a mean of 0.998, with a standard error of 0.01. Whichever 
 **The limit at a failure.** A write that meets a failover needs one sync after it, and a checkout three. At 2 ms each under load, that adds 4 ms to a kill's 20, so the ratio cannot be below about 1.2 while the client waits for the returns. The fourth series added 3.8, 3.9 and 5.6 ms. Each gain in failover raises the ratio.
 
 On four busy cores with one worker a node, a checkout on a hot event took 47 µs of its home's node and 19 of each other, against 14 and 4 for the script in one slot. The profile is flat: the script itself is a sixth of it.
+
+## What slows the others
+
+The suspect was a command that meets a lent key, and holds up its partition's queue. That was wrong.
+`checkouts --cases causes` ran these loads in turn on the cluster above, at 841c7c57 and 40,000 operations a second. Each of three runs gives the median of three turns of 3 s. The cores waited for the host for 3 to 6 s in a run.
+
+| Checkouts | Busy cores | Write p50, ms | Write p99, ms | Over the first row |
+|---|--:|--:|--:|--:|
+| None | 11.1 | 1.55 | 7.3, 5.6, 6.5 | |
+| The same script in one slot | 11.1 | 1.57 | 7.7, 6.2, 7.8 | 1.05, 1.09, 1.20 |
+| Across partitions, of carts that nobody else uses | 11.8 | 1.61 | 7.8, 7.1, 8.7 | 1.07, 1.25, 1.34 |
+| **The real ones** | 11.8 | 1.63 | 8.0, 6.3, 8.0 | 1.09, 1.12, 1.23 |
+| None, at 1.25 times the rate | 11.8 | 1.63 | 9.5, 7.7, 8.5 | 1.30, 1.37, 1.30 |
+| None, at 1.6 times | 12.7 | 1.67 | 12.2, 13.7, 11.3 | 1.68, 2.43, 1.74 |
+
+Locks cost nothing that shows, since loans of idle carts are no kinder. Checkouts add 0.7 cores, and plain requests that add as much raise the p99 further.
+The reads' p99 is within 0.8 ms of the writes' in every row, so the tail is made of stalls that all requests share. What stalls was not traced, but it is not the load's own threads: they were 3 ms late in under a tenth of the slow moments.
+
+| Tried, at f050c433 | The ratio in three runs | p99 with checkouts, ms |
+|---|--:|--:|
+| No change | 0.95, 1.34, 0.99 | 7.2, 7.7, 6.1 |
+| Settling debts after 9 s in place of 0.2, and reviewing desks a tenth as often | 1.13, 1.15, 1.09 | 6.4, 6.5, 5.9 |
+| Two workers on a node's four cores | 0.96, 1.10, 1.27 | 5.6, 5.5, 6.3 |
+| No garbage collection in the load | 1.08, 1.01, 0.90 | 6.5, 5.3, 5.7 |
+
+The first run waited for the host for 40 s, and the others for under 2. No ratio stands clear of the noise, so nothing was kept. The commit "Try settling debts late" has that code.
+The six runs of unchanged code have a median of 1.11, from 0.95 to 1.34. So the target of 1.1 is about reached, and not shown to be met.
+
+**The limit.** A checkout saves three records in turn, where the mix's average request saves 0.3. So a twentieth of checkouts makes 45% more records, and at this rate few share a packet or a sync.
+Any protocol needs one record on each partition, and so could save at most half of the 0.7 cores. That is about 0.05 of the ratio, and the script in one slot measures 1.09 already.

@@ -83,6 +83,7 @@ type trial struct {
 	archived     bool
 	dir, archive string
 	cells        []string
+	kills        int
 }
 
 func (t *trial) note(format string, args ...any) {

@@ -122,7 +122,9 @@ func (t *trial) slowestAtKill(ctx context.Context) (float64, error) {
 	if err != nil {
 		return 0, err
 	}
-	victim := slices.DeleteFunc(nodes, func(n rig.Node) bool { return n == controller })[0]
+	nodes = slices.DeleteFunc(nodes, func(n rig.Node) bool { return n == controller })
+	victim := nodes[t.kills%len(nodes)] // one that keeps failing is kept out for long
+	t.kills++
 	killer := time.AfterFunc(time.Second+rand.N(time.Second), victim.Kill) // anywhere between two marks
 	defer killer.Stop()
 	report, err := t.load(ctx, *rate, 2*time.Second)
