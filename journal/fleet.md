@@ -302,6 +302,13 @@ They had four cores, folders in memory, and 1,000 operations a second with a sur
 | `laggards` | **Failed** its limits of time on four cores: a stream request took 6.6 s, a write 6.1 s and a stream 28 s, and handovers ran at 67% of their speed. On eight cores they ran at 90%, but the drill had not ended after 25 minutes. Neither was traced. |
 | `churn` | **Timed out** while it waited for a healthy cluster's status, on four cores and on eight. Our guess is that its 16 MiB give some of sixty nodes no history file, which it waits for. |
 
+We ran both again on four cores that other work shared, and **both still fail.**
+
+- `churn` starts, now that its history grows with the nodes. At 8ddf9c76 it made 12,301 handovers, and no epoch took over 0.8 s. But new consumers waited 3 s for a first change at the median, and one gave up after 20. Its sixty nodes have 1,920 workers. We did not trace that.
+- In two runs of `laggards`, no epoch took over 0.5 s. A stream waited 42 and 17 s, two stream requests of the first run took 5.5 and 19, and handovers ran at 83% and 75% of their speed.
+  Some of that is the drill itself, which keeps its record in memory. In the second run its heap reached 25 GB, and its threads waited twelve times as long as they ran. The slowest write began within 0.1 s of a collection that lasted 34 s.
+  That does not clear the nodes. Telling needs a record on disk, and cores of its own for the drill.
+
 ### Sixty machines
 
 - **Writes in doubt in a surge.** A link's least windows lapse only at 2,048 requests, so sixty gateway workers may have 123,000 at a slow node. We guessed that this was the cause, and tried 256 in alternate surges.
