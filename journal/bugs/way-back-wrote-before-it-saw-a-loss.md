@@ -11,3 +11,5 @@
 **Test.** The same, which now writes to another partition while the way back is stopped.
 
 **Cost.** If a partition is down, a run starts 2 s later. A loss that only such a partition shows is still found after others have been written.
+
+**What is left.** A process compares only its own share, since only a claim tells a name's position. Of two that started together, one wrote before the loss was found in 5 runs of 11. A fix needs a way to read the positions without claiming them. The case is `shared_way_back_writes_after_a_loss`.
