@@ -117,6 +117,29 @@ A partition runs one script at a time. In a profile of its active's worker, with
 | A cheaper interpreter | Its own time is 3% of the worker's. No function has over 4%. Not built. |
 | Scripts of one tag side by side | Each hold raises the event's one token, so all of them conflict. Not built. |
 
+## All the targets at 3c4874f0
+
+These are three runs of `go run ./benchmarks surge --rounds 1 --server-cpus 0-11 --load-cpus 12-19`, on 32 cores of a virtual AMD EPYC. The host was busy: the cores together waited 64 to 109 s in a run of 110 s. Valkey 9.1 has no durability, and ran right after Baton each time.
+
+| | The runs | Target |
+|---|--:|--:|
+| Capacity with 1,000 pipelines, thousands a second | 165, 179, 180 | |
+| Served at four times that, over it | 1.68, 1.29, 1.37 | 0.85 |
+| Recovery, s | 0.2, 0.4, 0.3 | 1 |
+| Served in a surge of single commands | **0.68, 0.50, 0.47** | 0.85 |
+| Recovery from that, s | **3.2, 1.8, over 9** | 1 |
+| Left in doubt by either | 0 | 0 |
+| Served by 15,000 connections, over 512 | 0.90, 0.96, 1.13 | 0.8 |
+| Others' p99 beside an overloaded event, over calm | 2.6, 3.3, **5.9** | 5 |
+| The same through another gateway | 1.2, 2.3, 2.1 | 5 |
+| Reads of one 16 KB key, over Valkey's | **0.89, 0.87, 0.97** | 1 |
+| With two gateways | **1.15, 1.26, 1.72** | 1.8 |
+| Holds on one tag, over Valkey's | **0.81, 0.73, 1.01** | 1.2 |
+| With four gateways | **0.78, 0.89, 1.13** | 2 |
+
+The capacity is a closed loop's, and a surge is served more than that. So the fourfold surge was only 2.4 to 3.1 times what the gateway then served.
+Two gateways served 1.5 to 1.8 times the pages of one, while the same Valkey served 131,000 to 218,000. They can at most double [one gateway's rate](shared-reads.md#what-each-step-gained), so that target needs 0.9 from each with nothing lost.
+
 ## Checking it
 
 The simulator's few clients seldom fill a window. So a trial build had windows of one or two requests, and handed a sixth of all writes back. It showed that a command which waited in line could be failed before its timeout, or after it, and both were fixed.
