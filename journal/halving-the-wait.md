@@ -166,3 +166,40 @@ Each cell is the median without the design and with it, whatever the others were
 We had expected most from short turns, since a write in a backlog passes through a worker five times, and from small packets, since a wave's records reach one worker all at once. Both guesses were wrong.
 One round trip does what it was built for, but the slowest request hardly feels it. The shorter wait of streams may cost a kill 4 ms, which these trials cannot tell from noise.
 More garbage leaned the right way in every column, as it did [once before](healing.md#a-restarted-node-loads-first). It does not reach 1.5 either, and lets the heap grow to five times what is live, so we left it out. `GOGC=400` gives it to a node with memory to spare.
+
+## The floor of each step
+
+At 62e4962e, on a quiet host, a kill took 25 ms against 1b2439f8's 34, and a freeze 64 against 97 ([all the figures](../docs/performance.md#failover)). At fe426946, on a busy one, they had taken 32 against 31, and 74 against 95.
+We changed nothing on the path of a failover in between, so we put that down to the host.
+
+To measure the floor, we ran the same trials at 10,000 operations a second, where little queues. Times are ms from the fault. At full load on loopback they are the middle of four runs' medians, and otherwise medians of three or four trials.
+
+| | Accused | Declared down | Copies told | All epochs serve | The slowest request took |
+|---|--:|--:|--:|--:|--:|
+| Kill, 1b2439f8 | 1 | 6 | 12 | 22 | 34 |
+| Kill | 2 | 3 | 9 | 17 | 25 |
+| Kill, light load | 1 | 1 | 5 | 10 | 10 |
+| Kill, round trip of 1 ms | 3 | 4 | 12 | 20 | 27 |
+| The same, light load | 2 | 4 | 10 | 19 | 19 |
+| Freeze, 1b2439f8 | 50 | 54 | 59 | 71 | 97 |
+| Freeze | 36 | 41 | 46 | 52 | 64 |
+| Freeze, light load | 37 | 49 | 53 | 60 | 63 |
+| Freeze, round trip of 1 ms | 60 | 71 | 77 | 89 | 110 |
+| The same, light load | 36 | 41 | 47 | 59 | 61 |
+
+| Step | What it cannot do without |
+|---|---|
+| Accused | The port's closing, 0.5 ms, or the timeout of 35 |
+| Declared down | Half a round trip, and for a freeze a trial of 3 ms |
+| Copies told | Deciding, 0.9 ms (`BenchmarkDecidingAFailover`); a round trip and a sync; 1.6 ms of each node to start its epochs |
+| All epochs serve | A round trip and a half, and a sync. The log tells of it only after a round of ticks, which takes 1.4 ms. |
+
+**A kill's floor is 10 ms with no load, and its target is 17.** The other 15 ms are waits for busy cores and workers, and with no fault at all the slowest request of 1.7 s takes 18. None of the ten designs that we switched from trial to trial took it below 23.
+
+**A freeze's target of 53 is the floor itself,** since its epochs serve at 52, and the best of three trials at a light load took 52. Only a timeout below 35 ms would reach it, and a hiccup would then be a failover. Why the other two trials' verdicts came 12 ms after the first accusation was not traced.
+
+**With a round trip of 1 ms the floors are 19 and about 60.** The proxies that add it cost time too. At full load write p99 was then often 30 ms in both versions, and the first accusation came at 60 ms (worst 79), against 1b2439f8's 51 (55). We take it that the stalls had raised the timeout. So there **a freeze has gained nothing.**
+
+**A killed controller** is declared down at 10 ms, in place of 3, since an election comes first. That is 1.2 times another node's kill, where 1.1 would allow 2.5 ms. A frozen one's election runs during what would be its trial.
+
+**False failovers** pull the other way from a freeze. A machine that stops for 50 to 100 ms [cannot be told from a frozen one](bugs/hiccups-failed-nodes-over-for-ever.md) at 53, so on such machines only one of those two targets can hold. The [six in half an hour](../docs/fleet.md) each came while a host took half of a machine's cores. That run was not repeated.
