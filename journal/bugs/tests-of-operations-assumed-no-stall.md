@@ -15,6 +15,6 @@ One failure was [a bug in status](status-hid-why-a-node-waits.md).
 
 **What remains.** Three kinds of test check that no failover comes with the default timeout, so a stall still fails them.
 
-- `TestHeavyCommandsDoNotStallOtherPartitions` failed about one run in seven with three copies on four shared cores. Its active was silent for 70 to 100 ms. The collector stopped the world for up to 41 ms in runs that passed, but no failing run was traced.
+- `TestHeavyCommandsDoNotStallOtherPartitions` failed about one run in seven on four cores that it shared with twelve busy loops. Its active was silent for 70 to 100 ms. The collector stopped the world for up to 41 ms in runs that passed, but no failing run was traced.
 - The drills of planned work, which allow go-redis no error, fail if one node pauses for 200 ms.
 - A grey failure must settle within 5 s, and a later pause starts new role changes.
