@@ -176,7 +176,7 @@ func TestRestoreRefusesDamageAndCarriesOnAfterFailures(t *testing.T) {
 	operate(t, old).refuses("not made from this backup", "restore", dir)
 	noError(t, old.Close())
 
-	c := testcluster.New(t, testcluster.Options{NoInit: true, Flags: []string{testcluster.PatientFlag}})
+	c := testcluster.New(t, testcluster.Options{NoInit: true})
 	path := filepath.Join(dir, "partition-00200")
 	good := succeeds(os.ReadFile(path))(t)
 	noError(t, os.WriteFile(path, good[:len(good)-1], 0o600))

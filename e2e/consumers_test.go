@@ -89,7 +89,7 @@ func TestFollowResumesFromItsPositionFile(t *testing.T) {
 }
 
 func TestFilteredPositionsAdvanceAndOutliveEveryNode(t *testing.T) {
-	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 16, Flags: []string{testcluster.PatientFlag}})
+	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 16})
 	follow := func() string { return d.cli("follow", "--name", "audit", "--prefix", "seat:", "--until", "now") }
 	d.set("seat:", 10, 10, 16)
 	d.set("cart:", 500, 500, 16)

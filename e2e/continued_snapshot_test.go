@@ -11,7 +11,7 @@ import (
 
 func TestAConsumersSnapshotGoesOnWhenAReplicaIsLost(t *testing.T) {
 	for _, name := range []string{"", "indexer"} {
-		d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 1, Flags: []string{testcluster.PatientFlag}})
+		d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 1})
 		d.set("k", 3000, 3000, 20_000) // far more than a consumer fetches ahead
 		status, err := d.Status(d.ctx)
 		d.must(err)

@@ -42,7 +42,7 @@ func (d *depot) setUntil(prefix string, keys int, deadline time.Time) {
 
 func TestUnreadHoldsExpireOnceEvenIfTheirActiveDies(t *testing.T) {
 	const holds = 1000
-	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 16, Flags: []string{testcluster.PatientFlag}})
+	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 16})
 	d.set("session:", 50_000, 50_000, 256)
 	m := d.follow(changes.Config{From: changes.Now})
 	deadline := time.Now().Add(3 * time.Second)

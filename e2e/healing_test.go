@@ -73,7 +73,7 @@ func TestABadDiskIsRefilled(t *testing.T) {
 }
 
 func TestRecoverSaysWhatMayBeLostAndAsks(t *testing.T) {
-	rehearse(t, smallDrill(7, testcluster.PatientFlag), func(r rehearsal) {
+	rehearse(t, smallDrill(7), func(r rehearsal) {
 		ctx := t.Context()
 		app := redis.NewClusterClient(&redis.ClusterOptions{Addrs: r.Addrs()})
 		defer app.Close()

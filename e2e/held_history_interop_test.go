@@ -15,7 +15,7 @@ import (
 
 // The record that frees the history comes after more of it than the node's disk can hold.
 func TestANodeCatchesUpThroughMoreHeldHistoryThanItsDiskHolds(t *testing.T) {
-	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 2, Flags: []string{"--journal-size", "128MiB", "--hold-history", testcluster.PatientFlag}})
+	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 2, Flags: []string{"--journal-size", "128MiB", "--hold-history"}})
 	small := d.Node(2)
 	d.must(small.Wipe())
 	noError(t, os.MkdirAll(small.Dir, 0o700))

@@ -119,7 +119,7 @@ func (o operator) status() *admin.Status {
 
 func (o operator) await(what string, done func(*admin.Status) bool) {
 	o.t.Helper()
-	ctx, cancel := context.WithTimeout(o.ctx, 50*time.Second) // a node that keeps failing is given no active for 30 s
+	ctx, cancel := context.WithTimeout(o.ctx, 30*time.Second)
 	defer cancel()
 	if err := o.cluster.Wait(ctx, done); err != nil {
 		o.t.Fatalf("waiting until %s: %v", what, err)

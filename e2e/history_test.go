@@ -101,7 +101,7 @@ func TestEndlessWritesStayBoundedAndTrimmedReadersGetSnapshots(t *testing.T) {
 
 func TestStalledConsumersHurtNobody(t *testing.T) {
 	const partitions, sockets = 8, 100
-	d := newDepot(t, testcluster.Options{Nodes: 2, Partitions: partitions, Flags: []string{testcluster.PatientFlag}})
+	d := newDepot(t, testcluster.Options{Nodes: 2, Partitions: partitions})
 	write := func() (most int64) {
 		for range 10 {
 			d.set("k", 1000, 2000, 10_000)

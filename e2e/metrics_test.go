@@ -66,7 +66,7 @@ func TestAlertsAndDocsNameTheMetricsThatExist(t *testing.T) {
 }
 
 func TestAFailoverCanBeFollowedInLogsAndMetrics(t *testing.T) {
-	ctx, c := t.Context(), testcluster.New(t, testcluster.Options{Flags: []string{"--log-format", "json", "--rebuild-after", "10m", testcluster.PatientFlag}})
+	ctx, c := t.Context(), testcluster.New(t, testcluster.Options{Flags: []string{"--log-format", "json"}})
 	noError(t, appOf(t, c).Set(ctx, "k", "v", 0).Err())
 	if writes, keys := metricSum(t, c, `baton_command_seconds_count{kind="write"}`), metricSum(t, c, "baton_keys"); writes != 1 || keys != 1 {
 		t.Errorf("one SET counts as %v writes and %v keys", writes, keys)

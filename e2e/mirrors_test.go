@@ -201,7 +201,7 @@ func TestASinkThatFollowsTheManualEndsEqualToTheCluster(t *testing.T) {
 	seed := cmp.Or(*mirrorSeed, rand.Uint64())
 	t.Log("seed", seed)
 	dice := rand.New(rand.NewPCG(seed, 0))
-	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 2, Flags: []string{"--history-budget", "16MiB", testcluster.PatientFlag}})
+	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 2, Flags: []string{"--history-budget", "16MiB"}})
 	file := func() string { return filepath.Join(t.TempDir(), "positions") }
 	sinks := []*manualSink{
 		newManualSink(d, seed, "--prefix", "list", "--name", "mirror"),

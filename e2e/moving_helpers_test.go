@@ -234,11 +234,6 @@ func (m *move) wantSame(when string, inRedis, inBaton map[string]string) {
 // shop writes until the function that it returns is called, which waits until no short deadline is left. It sends every
 // command that Baton has, counts and appends so that a repeat or a loss shows, and renews deadlines at the last moment.
 func (m *move) shop(c redis.UniversalClient, seed uint64) (stop func()) {
-	return m.shopUnless(func() bool { return false }, c, seed)
-}
-
-// shopUnless is shop, but it rests while held says so.
-func (m *move) shopUnless(held func() bool, c redis.UniversalClient, seed uint64) (stop func()) {
 	const short = 30 * time.Millisecond
 	var stopping atomic.Bool
 	var writers sync.WaitGroup
@@ -277,9 +272,7 @@ func (m *move) shopUnless(held func() bool, c redis.UniversalClient, seed uint64
 						c.Expire(m.ctx, hold, time.Hour)
 					}
 				}
-				for time.Sleep(2 * time.Millisecond); held() && !stopping.Load(); {
-					time.Sleep(2 * time.Millisecond)
-				}
+				time.Sleep(2 * time.Millisecond)
 			}
 		})
 	}
@@ -290,23 +283,6 @@ func (m *move) shopUnless(held func() bool, c redis.UniversalClient, seed uint64
 	}
 	m.t.Cleanup(stop)
 	return stop
-}
-
-// swamped returns a check that holds from when a source's import is 3 MiB behind until it has nearly caught up.
-// On a slow disk, an import would never catch up with the shop.
-func (m *move) swamped(source *redis.Client) func() bool {
-	var swamped atomic.Bool
-	offsets := regexp.MustCompile(`(?s),offset=([1-9]\d*).*master_repl_offset:(\d+)`) // it acknowledges 0 while it loads
-	go func() {
-		for ; m.ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-			var applied, end int
-			if found := offsets.FindStringSubmatch(source.Info(m.ctx, "replication").Val()); found != nil {
-				_, _ = fmt.Sscan(found[1]+" "+found[2], &applied, &end)
-			}
-			swamped.Store(end-applied > 3<<20 || swamped.Load() && end-applied > 100<<10)
-		}
-	}()
-	return swamped.Load
 }
 
 // failNode kills a node, and has it back in a while.

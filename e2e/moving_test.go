@@ -110,7 +110,7 @@ func TestImportFollowsWhatBatonCannotRun(t *testing.T) {
 		m.must(source.RPush(m.ctx, "huge", strings.Repeat(fmt.Sprint(i%10), 1<<20)).Err())
 	}
 	m.do(source, "EXPIRE huge 5000")
-	stopShop := m.shopUnless(m.swamped(source), source, 3)
+	stopShop := m.shop(source, 3)
 	importing := m.start("import", "--mirror", url)
 	importing.await("msg=following")
 	m.refuses("is following it", "follow", "--from", "snapshot", "--redis", "redis://baton@"+server.Addr)

@@ -108,9 +108,7 @@ func (b *browser) shows(selector, pattern string) {
 }
 
 func TestPageFollowsARealFailover(t *testing.T) {
-	ctx, c := t.Context(), testcluster.New(t, testcluster.Options{
-		Flags: []string{"--rebuild-after", "10m", testcluster.PatientFlag}, Env: []string{"BATON_PASSWORD=pw"}, Login: client.Options{Password: "pw"},
-	})
+	ctx, c := t.Context(), testcluster.New(t, testcluster.Options{Env: []string{"BATON_PASSWORD=pw"}, Login: client.Options{Password: "pw"}})
 	names, rate := []string{"<img src=x onerror=alert(1)>"}, "1000"
 	if *pagePicture != "" {
 		names, rate = []string{"search-indexer", "fraud-scorer"}, "10000"

@@ -11,7 +11,7 @@ import (
 
 func withMemoryLimits(t *testing.T, mibs ...int) *testcluster.Cluster {
 	return testcluster.New(t, testcluster.Options{Nodes: len(mibs), NoInit: true, Prepare: func(n *testcluster.Node) {
-		n.Flags = []string{"--memory-limit", fmt.Sprint(mibs[n.Index], "MiB"), testcluster.PatientFlag}
+		n.Flags = []string{"--memory-limit", fmt.Sprint(mibs[n.Index], "MiB")}
 	}})
 }
 

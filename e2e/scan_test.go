@@ -60,7 +60,7 @@ func TestScanGivesEachKeyOnceWhateverThePageAndTheWrites(t *testing.T) {
 
 func TestAClientWithAnOldMapScansAndFlushesEveryKey(t *testing.T) {
 	const keys = 3000
-	c := testcluster.New(t, testcluster.Options{Partitions: 16, Flags: []string{testcluster.PatientFlag}})
+	c := testcluster.New(t, testcluster.Options{Partitions: 16})
 	app := appOf(t, c)
 	succeeds(app.Pipelined(t.Context(), func(pipe redis.Pipeliner) error {
 		for i := range keys {

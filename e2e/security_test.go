@@ -48,7 +48,7 @@ func newSecuredCluster(t *testing.T) *securedCluster {
 	users := filepath.Join(t.TempDir(), "users")
 	noError(t, os.WriteFile(users, []byte("data data hush-data\nstreams streams hush-streams\nadmin admin hush-admin\n"), 0o600))
 	c.Cluster = testcluster.New(t, testcluster.Options{
-		Nodes: 3, Partitions: 4, Flags: append(tlsFlagsOf(c.authority), "--users-file", users, "--log-level", "debug", testcluster.PatientFlag),
+		Nodes: 3, Partitions: 4, Flags: append(tlsFlagsOf(c.authority), "--users-file", users, "--log-level", "debug"),
 		Env:   []string{"BATON_SECRET=hush-cluster-secret", "BATON_PASSWORD=hush-default", "BATON_TLS_CA=" + c.authority.CAFile},
 		Login: client.Options{Password: "hush-default", TLS: c.tls},
 	})

@@ -5,13 +5,12 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/baton/internal/testing/testcluster"
 	"example.com/baton/internal/testing/testcluster/wire"
 )
 
 func TestCompilingALargeScriptDoesNotStallTheWorker(t *testing.T) {
 	const loads = 3
-	c := wire.New(t, testcluster.PatientFlag, "--workers", "1")
+	c := wire.New(t, "--workers", "1")
 	conn := c.Dial("{a}")
 	served := 0
 	for i := range loads {

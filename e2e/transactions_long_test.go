@@ -11,7 +11,6 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"example.com/baton/internal/testing/testcluster"
 	"example.com/baton/internal/testing/testcluster/wire"
 )
 
@@ -45,7 +44,7 @@ const fewestServed = 10
 const runawayScript = `redis.call('SET', KEYS[1], 'spoiled') redis.call('SADD', KEYS[2], 'x') while true do pcall(function() while true do end end) end`
 
 func TestRunawayScriptIsStoppedAndUndone(t *testing.T) {
-	c := wire.New(t, testcluster.PatientFlag, "--workers", "1")
+	c := wire.New(t, "--workers", "1")
 	conn := c.Dial("{a}")
 	conn.Want("+OK", "SET", "{a}1", "sound")
 	runaway := []string{"EVAL", runawayScript, "2", "{a}1", "{a}2"}
@@ -65,7 +64,7 @@ func TestRunawayScriptIsStoppedAndUndone(t *testing.T) {
 
 func TestRunawayScriptsCannotHoldUpARoleChange(t *testing.T) {
 	const scripts = 200 // minutes of work
-	c := wire.New(t, testcluster.PatientFlag, "--workers", "1")
+	c := wire.New(t, "--workers", "1")
 	p, conn := c.Partition("{a}"), c.Dial("{a}")
 	conn.Want("+OK", "SET", "{a}1", "sound")
 	for range scripts {

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/baton/internal/testing/testcluster"
 	"example.com/baton/internal/testing/testcluster/wire"
 )
 
@@ -34,7 +33,7 @@ func TestRecipes(t *testing.T) {
 	if len(scripts) == 0 || len(lines) == 0 {
 		t.Fatal("the page has no recipes")
 	}
-	c, key := wire.New(t, testcluster.PatientFlag), ""
+	c, key := wire.New(t), ""
 	dial := c.Dial
 	for i := 0; i < len(lines); i++ {
 		switch words := strings.Fields(lines[i]); {

@@ -15,7 +15,7 @@ import (
 func TestUnreadHistoryOutlastsTheDefaultBudgetAndAReplacedDisk(t *testing.T) {
 	const writes = 6000
 	// A share of a machine this crowded has the least default budget, 1 MiB.
-	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 1, Flags: []string{"--nodes-per-machine", "1000000", "--memory-limit", "256MiB", testcluster.PatientFlag}})
+	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 1, Flags: []string{"--nodes-per-machine", "1000000", "--memory-limit", "256MiB"}})
 	d.set("k", 100, 100, 10_000)
 	early := d.follow(changes.Config{Name: "indexer", UntilNow: true}).until(nil)
 	d.must(early.Commit(d.ctx))

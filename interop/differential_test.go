@@ -13,7 +13,6 @@ import (
 	"testing"
 
 	"example.com/baton/internal/front/command/commandtest"
-	"example.com/baton/internal/testing/testcluster"
 	"example.com/baton/internal/testing/testcluster/wire"
 )
 
@@ -156,7 +155,7 @@ func sameData(t *testing.T, when string, g *commandtest.Generator, got, want []c
 }
 
 func TestRandomCommandsAgreeWithValkey(t *testing.T) {
-	c, valkey, sink := wire.New(t, testcluster.PatientFlag), commandtest.StartValkey(t), commandtest.StartValkey(t)
+	c, valkey, sink := wire.New(t), commandtest.StartValkey(t), commandtest.StartValkey(t)
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		proto := 2 + int(seed%2)
 		t.Run(fmt.Sprintf("seed %d in RESP%d", seed, proto), func(t *testing.T) {

@@ -64,7 +64,7 @@ func TestRedisPyRepeatsNoPipelineWhileAPartitionIsDown(t *testing.T) {
 }
 
 func pipelineInAnOutage(t *testing.T, python string) {
-	c := testcluster.New(t, testcluster.Options{Nodes: 4, Partitions: 64, Copies: 2, MinCopies: 2, Flags: []string{testcluster.PatientFlag}})
+	c := testcluster.New(t, testcluster.Options{Nodes: 4, Partitions: 64, Copies: 2, MinCopies: 2})
 	status, err := c.Status(t.Context())
 	must(t, err)
 	keys := map[[2]string]string{} // by active and replica

@@ -105,7 +105,7 @@ func TestOldRedisPyCrossesNoRepliesThroughAGateway(t *testing.T) {
 
 func TestRueidisSettingsKeepASlowSubscriberAndTellOfAGap(t *testing.T) {
 	const pastEveryTimeout, messages = 5 * time.Second, 100
-	c := wire.New(t, testcluster.PatientFlag)
+	c := wire.New(t)
 	client, err := drivers.RecommendedRueidis(c.Addrs(), true)
 	must(t, err)
 	defer client.Close()

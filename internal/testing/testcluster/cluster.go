@@ -30,7 +30,7 @@ import (
 const patience = 2 * time.Minute
 
 // PatientFlag has nodes wait out a stall of the test's machine, where by default they rightly fail over. It is for
-// tests that count on no role change but their own. A kill is still noticed at once, and a freeze after this long.
+// tests that count on no role change but their own. Those of faults and stalls keep the default.
 const PatientFlag = "--failure-timeout=2s"
 
 // Options describe a cluster. The zero value is four nodes with 1,024 partitions.
