@@ -25,7 +25,7 @@ var _ = area([]bug{
 	{
 		name: "restart-believes-its-own-wall-clock", test: "testing/simulation.TestOneClockThatIsSetDuringAStopChangesNoLife",
 		odds:  unseen,
-		edits: []edit{{"control/agent/stopwatch.go", "offsetOf(t.ClockMs+s.ToMs, p.lastAt)+p.lastTrip", "2*byWall"}},
+		edits: []edit{{"control/agent/stopwatch.go", "offsetOf(t.ClockMs+s.ToMs, p.lastAt)+p.lastTrip", "2*byMachine"}},
 	},
 	{
 		name: "pauses-add-up", test: "testing/simulation.TestShortPausesOfABusyActiveDoNotAddUpAndEndNoHoldEarly",
