@@ -28,3 +28,5 @@ A second reader checked this, and it holds: a pop that was saved just before a c
 **Test.** `TestAPopThatWasNeverCalledDoesNotWaitOutAnOutage`, `TestAPopIsNotSentIntoAKnownOutage`, `TestAPopIsNotSentToAnActiveThatHasLostItsReplicas`, and the cases of `TestGatewayRules`.
 
 **Cost.** One more round trip for a pop that times out without having seen its keys empty.
+
+**A false alarm.** The checker allows no late pop of a list that was surely empty. It took a transaction across slots for a read, and so missed that one had pushed the very element which the pop returned (transactions seed 143). It now goes by each command.

@@ -86,13 +86,12 @@ func (k *checker) surelyEmpty(pop *call, to int64) bool {
 		}
 		list, isList := c.Reply.([]any)
 		_, blocks := blockingPops[c.args()[0]]
-		_, writes, _ := shape(c)
 		switch {
 		case blocks || slices.Contains([]string{"LPOP", "RPOP", "ZPOPMIN", "LRANGE", "ZRANGE"}, c.args()[0]):
 			if c.Fate == answered && c.got <= pop.sent && (c.Reply == nil || isList && len(list) == 0) {
 				seenEmpty = max(seenEmpty, c.sent)
 			}
-		case !writes || c.sent > to:
+		case !mayWrite(c, key) || c.sent > to:
 		case c.Fate == doubtful:
 			return false
 		default:
@@ -100,6 +99,14 @@ func (k *checker) surelyEmpty(pop *call, to int64) bool {
 		}
 	}
 	return k.lossEnded == 0 && seenEmpty > added
+}
+
+// mayWrite goes by each command, since a call across slots has no one shape.
+func mayWrite(c *call, key string) bool {
+	return slices.ContainsFunc(c.Commands, func(args []string) bool {
+		_, writes, known := describe(args)
+		return slices.Contains(args, key) && (writes || !known)
+	})
 }
 
 // cameBack reports that a pop's partition served another call after the pop's own timeout, and that the pop was still
