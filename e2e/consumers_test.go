@@ -62,7 +62,7 @@ func (f *followProcess) stop(signal syscall.Signal) error {
 }
 
 func TestFollowResumesFromItsPositionFile(t *testing.T) {
-	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 16, Flags: []string{testcluster.PatientFlag}})
+	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 16})
 	file := filepath.Join(t.TempDir(), "positions")
 	catchUp := func() map[string]int {
 		f := d.startFollow("--position-file", file, "--until", "now")
@@ -113,7 +113,7 @@ func TestFilteredPositionsAdvanceAndOutliveEveryNode(t *testing.T) {
 
 func TestProcessesOfOneNameShareAndTakeOver(t *testing.T) {
 	const keys = 2000
-	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 64, Flags: []string{testcluster.PatientFlag}})
+	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 64})
 	a, b := d.startFollow("--name", "n"), d.startFollow("--name", "n")
 	for !a.began.Load() || !b.began.Load() { // until then, one may have every partition
 		d.set("early", 200, 200, 16)

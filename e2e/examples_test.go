@@ -35,7 +35,7 @@ type exampleRun struct {
 
 func newExampleRun(t *testing.T, argv ...string) *exampleRun {
 	return &exampleRun{argv: argv, depot: newDepot(t, testcluster.Options{
-		Nodes: 3, Partitions: 8, Flags: []string{"--history-budget", "1MiB", testcluster.PatientFlag},
+		Nodes: 3, Partitions: 8, Flags: []string{"--history-budget", "1MiB"},
 		Env: []string{"BATON_PASSWORD=" + examplePassword}, Login: client.Options{Password: examplePassword},
 	})}
 }

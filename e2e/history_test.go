@@ -26,7 +26,7 @@ func (d *depot) resident() int64 {
 }
 
 func TestBackfillJoinsTheTailWhileWritesGoOn(t *testing.T) {
-	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 16, Flags: []string{testcluster.PatientFlag}})
+	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 16})
 	d.set("k", 5000, 60_000, 1000)
 	d.await("there is history on disk", func(s *admin.Status) bool { return s.Nodes[0].HistoryBytes > 0 })
 	m := d.follow(changes.Config{})

@@ -59,7 +59,7 @@ func (d *depot) awaitRoom() {
 }
 
 func TestOneReplicasMemoryLimitRefusesGrowth(t *testing.T) {
-	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 8, Flags: []string{testcluster.PatientFlag}, Prepare: func(n *testcluster.Node) {
+	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 8, Prepare: func(n *testcluster.Node) {
 		if n.Index == 0 {
 			n.Flags = []string{"--memory-limit", "32MiB"}
 		}
@@ -71,7 +71,7 @@ func TestOneReplicasMemoryLimitRefusesGrowth(t *testing.T) {
 }
 
 func TestHeldHistoryRefusesGrowthUntilItIsRead(t *testing.T) {
-	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 8, Flags: []string{"--hold-history", "--history-budget", "8MiB", testcluster.PatientFlag}})
+	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 8, Flags: []string{"--hold-history", "--history-budget", "8MiB"}})
 	catchUp := func(name string) *stringMirror {
 		m := d.follow(changes.Config{Name: name, UntilNow: true}).until(nil)
 		defer m.Close()

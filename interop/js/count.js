@@ -28,7 +28,11 @@ async function main() {
       await sleep(1);
     }
     const counts = await Promise.all(stream);
-    if (sentLate) counts.sort((a, b) => a - b); // the gap came after the check
+    if (sentLate) {
+      // The gap came after the check, so the last pair may have passed the others.
+      assert(counts.slice(1, -2).every((next, i) => counts[i] < next), `out of order: ${counts}`);
+      counts.sort((a, b) => a - b);
+    }
     for (const next of counts) assert.equal(next, ++count);
   }
   cluster.disconnect();

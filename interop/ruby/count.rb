@@ -2,10 +2,10 @@
 require 'redis'
 
 # It writes each command by itself, and repeats a pipeline of which a part is 20 ms late (docs/known-issues.md).
-# So this notes when the machine has held it up for that long.
+# So this counts how often the machine has held it up for that long.
 module Lateness
   class << self
-    attr_accessor :seen #: bool
+    attr_accessor :seen #: Integer
   end
 
   #: (untyped) -> untyped
@@ -17,21 +17,22 @@ module Lateness
   #: (untyped) -> untyped
   def write(command)
     began = Time.now
-    super.tap { Lateness.seen = true if @last_began && Time.now - @last_began >= 0.02 }
+    super.tap { Lateness.seen += 1 if @last_began && Time.now - @last_began >= 0.02 }
   ensure
     @last_began = began
   end
 end
 Redis::Client.prepend(Lateness)
+Lateness.seen = 0
 
 addr, key = ARGV
 redis = Redis.new(cluster: ["redis://#{addr}"])
 count = 0
 stop = Time.now + 10
 while Time.now < stop
-  Lateness.seen = false
+  Lateness.seen = 0
   counts = redis.pipelined { |pipeline| 100.times { pipeline.incr(key) } }
-  count = [count, counts.first - 1].max if Lateness.seen
+  count = (counts.first - 1).clamp(count, count + (100 * Lateness.seen))
   abort "after #{count} came #{counts}" unless counts == (count + 1..count + 100).to_a
   count += 100
 end
