@@ -162,7 +162,24 @@ The nodes' disk reads were 6% of what the archiver received with 15 MB between m
 Not tried: more frequent marks, which cost more pauses; and keeping records in memory until an archive has read them, which needs a bound for an archive that stalls.
 
 **Throughput** flat out, over that without, was 0.98, 0.93 and 0.97 with 32 connections. With 256 it was 0.89, 0.96 and 0.97, in runs that waited for 45, 21 and 1 s. Each is of the medians of three turns of 5 s. So the target of 0.93 is met, but for the noisiest run.
-The slowest request at a kill, and the mark's age, have not been measured at this rate.
+
+### The other targets with 256 connections
+
+These runs are of 5f306534, by [the command in the manual](../docs/performance.md#archives-and-backups). Each had a cluster without the archive and then one with it. The cores waited for the host for 3.0, 0.7 and 0.8 s.
+
+| Offered, thousands a second | Archive | Age at p99, s | Write p99, ms | Flat out, thousands | Slowest write at a kill, ms | Backup, s: idle, under load, a copy | Restore, s: and three copies |
+|--:|---|--:|--:|--:|--:|--:|--:|
+| 310 | No | | 20 | 455 | 34 | 1.29, 2.99, 0.82 | 2.99, 1.09 |
+| | Yes | 1.20 | 44 | 433 | 46 | 1.73, 3.08, 0.75 | 5.91, 1.69 |
+| 325 | No | | 13 | 463 | 31 | 1.65, 2.55, 0.71 | 4.08, 1.11 |
+| | Yes | 1.28 | 102 | 453 | 35 | 1.59, 2.74, 0.70 | 5.39, 1.46 |
+| 341 | No | | 24 | 499 | 27 | 1.60, 2.35, 0.66 | 4.15, 1.27 |
+| | Yes | 1.26 | 23 | 439 | 40 | 1.59, 2.79, 0.72 | 5.54, 1.66 |
+
+The age meets its target, though 5 s hold only about five marks. Backups and restores miss theirs. The p99 and the rate flat out are from two clusters and short loads, so the turns above say more of those.
+
+In turns on one cluster, at 323,000 to 356,000 a second, the slowest request at a kill took 42, 35 and 52 ms with the archive, and 28, 30 and 46 without. So all six pairs miss 1.1, at 1.13 to 1.51. In each the archive's turn came second.
+Earlier runs of `--turns kill` had passed their time limit. Here a pair of turns took 12 s, and nothing hung. But no node was killed twice, so that is not explained.
 
 ## Known limits
 

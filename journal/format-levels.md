@@ -55,3 +55,5 @@ Three runs on 32 quiet cores, at 60f148ad and 122,000 operations a second, did s
 
 Three more at 59e65e91 gave 50, 27 and 32 for the upgrade, against 84, 17 and 17. The host was short of cores in the first two, which ran at 77,000 a second, and the third ran at 111,000.
 Each also had five handovers of the gateway. Their medians were 36, 14 and 19, against 30, 14 and 13. The worst pair was 99 and 48, in the first run.
+
+At 5f306534, three runs at 87,000, 135,000 and 75,000 a second gave 38, 35 and 32 for the upgrade, against 21, 21 and 16. Each met the target, the last narrowly. The cores waited for the host for 5, 1 and 3 s.

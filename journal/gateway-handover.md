@@ -52,3 +52,5 @@ and takes the rest back. On Linux the successor's next word then fails, so it le
 | The calm spell after it | 14.9, 23.5, 15.6, 14.6, 20.5, 21.6 | 18 |
 
 The target was twice the calm figure. The medians are 1.3 times apart, and the worst pair 1.6. What the pacing and the early ids each gain by themselves was not measured.
+
+At 5f306534, fifteen handovers in [three runs](format-levels.md#measured) had a median of 20 ms against 15. Fourteen pairs were within 1.9 times. The other was 50 against 18, in the first handover of the fastest run, and was not traced.

@@ -88,6 +88,33 @@ The twelve pairs have a mean of 0.998, with a standard error of 0.01. Whichever 
 
 On four busy cores with one worker a node, a checkout on a hot event took 47 µs of its home's node and 19 of each other, against 14 and 4 for the script in one slot. The profile is flat: the script itself is a sixth of it.
 
+### At 5f306534
+
+[Performance](../docs/performance.md#transactions-across-partitions) has the commands. The cores waited for the host for 51, 25 and 6 s.
+
+| Measure | Three runs | With, and without | Target |
+|---|---|---|--:|
+| No such transactions | 1.00, 0.99, 0.98 | Twelve pairs: a mean of 0.991, from 0.94 to 1.05 | 0.99 |
+| A lone checkout | 3.05, 3.00, 2.92 | 3.6 to 3.8 ms, and 1.2 | 3.5 |
+| One hot event | **0.39, 0.40, 0.38** | 27,000 to 28,000 a second, and 67,000 to 73,000 | 0.4 |
+| A kill | **1.90, 1.57, 1.76** | 30 to 32 ms, and 16 to 20; the worst turns took 45 and 22 | 1.25 |
+| A freeze | 1.17, 1.10, 1.14 | 63 to 66 ms, and 54 to 60; the worst turns took 76 and 73 | 1.25 |
+
+Two ratios were worse than before. To tell the code from the host, 226f1c32 took turns with 5f306534 under the latter's benchmark. A run had one round on the hot event and four of kills.
+
+| | 226f1c32 | 5f306534 |
+|---|--:|--:|
+| One hot event | 0.39, 0.37, 0.36 | 0.37, 0.37, 0.35 |
+| Its checkouts, thousands a second | 24.7, 22.6, 24.4 | 23.3, 24.6, 25.8 |
+| A kill | 1.22, 1.24, 1.61 | 1.74, 1.56, 1.66 |
+| The slowest request with checkouts, ms: median and range of twelve kills | 26 (22 to 87) | 31 (19 to 48) |
+| Those over 35 ms | 1 | 5 |
+| The slowest without checkouts | 18 (16 to 33) | 20 (15 to 28) |
+| The cores waited, s | 24, 2, 1 | 16, 3, 6 |
+
+The hot event is the same in both. Its checkouts are as fast as in the first series, so the ratio fell from 0.63 because the script in one slot now runs faster.
+At a kill, the slowest request was a checkout every time. The newer code looks about 5 ms slower, but the ranges overlap.
+
 ## What slows the others
 
 The suspect was a command that meets a lent key, and holds up its partition's queue. That was wrong.
