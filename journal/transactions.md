@@ -115,6 +115,9 @@ Two ratios were worse than before. To tell the code from the host, 226f1c32 took
 The hot event is the same in both. Its checkouts are as fast as in the first series, so the ratio fell from 0.63 because the script in one slot now runs faster.
 At a kill, the slowest request was a checkout every time. The newer code looks about 5 ms slower, but the ranges overlap.
 
+The suspect is c1f9d8a3, which opens an epoch in one round trip. The commit before it (a7af6fc1) took turns with the one after it (36e85412). Their ratios at a kill were 1.07, 1.75 and 1.24, and then 0.98, 1.88 and 3.37.
+The cores waited for 82 to 130 s and for 17 to 138 s, so that settles nothing. But twice in the quietest run of 36e85412 a checkout took about 80 ms, while no other request took over 22. That was not traced.
+
 ## What slows the others
 
 The suspect was a command that meets a lent key, and holds up its partition's queue. That was wrong.
