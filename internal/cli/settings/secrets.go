@@ -44,10 +44,16 @@ func SecretsOf(name string, file Path) ([]string, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s-file: %w", name, err)
 	}
-	if sum, err := os.ReadFile(file.String() + sumSuffix); !errors.Is(err, fs.ErrNotExist) && string(sum) != checksum(text) {
+	sum, err := os.ReadFile(file.String() + sumSuffix)
+	kept := !errors.Is(err, fs.ErrNotExist) // from a variable, which holds no comment
+	if kept && string(sum) != checksum(text) {
 		return nil, fmt.Errorf("%s is damaged: set %s again, or delete %[1]s%[3]s if you changed the file yourself", file, EnvName(name), sumSuffix)
 	}
 	lines := slices.DeleteFunc(strings.Split(text, "\n"), func(line string) bool { return strings.TrimSpace(line) == "" })
+	// Skipping such a line would be a guess too, since a password may start that way.
+	if !kept && slices.ContainsFunc(lines, func(line string) bool { return strings.HasPrefix(strings.TrimSpace(line), "#") }) {
+		return nil, fmt.Errorf("%s-file: a line of %s starts with #, but the file takes no comments: remove the line, or give such a %[1]s in %[3]s", name, file, EnvName(name))
+	}
 	if len(lines) != 1 && len(lines) != 2 {
 		return nil, fmt.Errorf("%s-file: %s must hold one line, the %s, or two while it is being changed", name, file, name)
 	}

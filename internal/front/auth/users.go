@@ -113,6 +113,12 @@ func (u Users) add(fields []string) error {
 	if strings.ContainsFunc(strings.Join(fields[3:], ""), isInvisible) {
 		return errors.New("a limit has an invisible character")
 	}
+	if fields[2][0] == '#' {
+		return errors.New("the password starts with #, like a comment: if it is meant, give sha256: and its digest")
+	}
+	if strings.HasPrefix(strings.ToLower(fields[2]), "sha256:") && !strings.HasPrefix(fields[2], "sha256:") {
+		return errors.New("write sha256: in lower case, or the digest itself would be the password")
+	}
 	var rights Rights
 	for name := range strings.SplitSeq(fields[1], ",") {
 		right, ok := rightNames[name]

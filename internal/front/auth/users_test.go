@@ -78,3 +78,11 @@ func FuzzParseUsers(f *testing.F) {
 		}
 	})
 }
+
+func TestAUsersFileTakesNoCommentOrDigestForAPassword(t *testing.T) {
+	for _, line := range []string{"shop data #later", "shop data # prefix=cart:", "shop data SHA256:" + strings.Repeat("a", 64)} {
+		if _, err := ParseUsers(line); err == nil || !strings.Contains(err.Error(), "sha256:") {
+			t.Errorf("%q gave %v", line, err)
+		}
+	}
+}
