@@ -29,6 +29,7 @@ import (
 
 	"example.com/baton/changes"
 	"example.com/baton/client"
+	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/front/resp"
 )
@@ -167,7 +168,9 @@ func (c *connection) Consume(call gateway.ConsumeCall, out *resp.Writer) {
 		out.Error(err.Error())
 		return
 	}
-	c.dismiss(func(m *member) bool { return m.id == r.member && m.user == call.User && m.access != c.accessOf(call) })
+	c.dismiss(func(m *member) bool {
+		return m.id == r.member && m.user == call.User && !c.accessOf(call).allows(m.access)
+	})
 	m, number := c.find(r, call)
 	if m == nil {
 		r.config.Seat = c.inherit(call.User, r.member, r.number)
@@ -203,10 +206,16 @@ func (c *connection) Consume(call gateway.ConsumeCall, out *resp.Writer) {
 type access struct {
 	cluster string
 	tls     *tls.Config
+	grant   auth.Grant
+}
+
+// allows reports whether a caller may go on with a member, and so have what that has read ahead.
+func (a access) allows(member access) bool {
+	return a.cluster == member.cluster && a.tls == member.tls && a.grant.Covers(member.grant)
 }
 
 func (s *Service) accessOf(call gateway.ConsumeCall) access {
-	return access{call.Cluster, s.nodeTLS()}
+	return access{call.Cluster, s.nodeTLS(), call.Grant}
 }
 
 // find returns the member that a cursor names and the number of its batch, or nil and 0.
@@ -214,7 +223,7 @@ func (c *connection) find(r *request, call gateway.ConsumeCall) (*member, uint64
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	m := c.members[r.member]
-	if m == nil || m.user != call.User || m.access != c.accessOf(call) || m.name != r.config.Name || c.ctx.Err() != nil {
+	if m == nil || m.user != call.User || !c.accessOf(call).allows(m.access) || m.name != r.config.Name || c.ctx.Err() != nil {
 		return nil, 0
 	}
 	m.usedBy, m.stallsAt = c, r.stallsAt()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/baton/client"
+	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/testing/changestest"
@@ -25,6 +26,7 @@ type reader struct {
 	conn     gateway.Consumer
 	user     string
 	password string
+	grant    auth.Grant
 	cursor   string
 	tokens   map[uint64]bool
 }
@@ -61,7 +63,7 @@ func (r *reader) call(words string) (cursor, lines string, refused error) {
 		r.mostHeld, out.Buf = max(r.mostHeld, len(out.Buf)), nil
 		return true
 	}
-	r.conn.Consume(gateway.ConsumeCall{Args: bytes.Fields([]byte("CHANGES.CONSUME " + words)), User: r.user, Password: r.password, Nodes: r.cluster.Addrs(), Flush: flush}, &out)
+	r.conn.Consume(gateway.ConsumeCall{Args: bytes.Fields([]byte("CHANGES.CONSUME " + words)), User: r.user, Password: r.password, Grant: r.grant, Nodes: r.cluster.Addrs(), Flush: flush}, &out)
 	flush()
 	in := client.NewReader(&sent, "gateway")
 	if refused := in.Refusal(); refused != nil {
@@ -196,4 +198,22 @@ func TestStalledReadersMakeWayAtTheLimit(t *testing.T) {
 	}
 	r.write("a")
 	r.expect("", "a") // and no rejoin
+}
+
+func TestAUserWhoHasBeenLimitedGetsNothingThatWasReadAhead(t *testing.T) {
+	for _, limit := range []string{"prefix=cart:", "databases=1"} {
+		r := newReader(t)
+		r.grant = auth.Grant{Rights: auth.Streams}
+		r.write("card:1", "card:2")
+		r.expect("COUNT 1", "card:1")
+		users, err := auth.ParseUsers("idx streams password " + limit)
+		if err != nil {
+			t.Fatal(err)
+		}
+		r.grant = users.GrantOf("idx")
+		// It joins again, so that the nodes judge what it may read.
+		if _, lines, err := r.call("n " + r.cursor + " COUNT 1"); lines != " rejoin" {
+			t.Errorf("with %s, the old cursor gave %q, %v", limit, lines, err)
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
 )
@@ -22,6 +23,7 @@ type Consumer interface {
 type ConsumeCall struct {
 	Args           [][]byte
 	User, Password string
+	Grant          auth.Grant
 	Cluster        string // its id
 	Nodes          []string
 	// Flush sends the reply so far, and empties its buffer. It blocks, and reports whether the client is still there.
@@ -42,7 +44,7 @@ func (c *client) consume(st *step) {
 	if c.consumer == nil {
 		c.consumer = w.cfg.NewConsumer()
 	}
-	call := ConsumeCall{User: c.account.user, Password: c.account.password, Cluster: w.cluster.id(), Nodes: w.cluster.addrs()}
+	call := ConsumeCall{User: c.account.user, Password: c.account.password, Grant: c.state.Grant, Cluster: w.cluster.id(), Nodes: w.cluster.addrs()}
 	for _, arg := range st.args {
 		call.Args = append(call.Args, bytes.Clone(arg))
 	}
