@@ -30,6 +30,8 @@ type storedPositions struct {
 	Positions changes.Positions `json:"positions"`
 	// Token is the highest of the runs that have used the file.
 	Token uint64 `json:"token,omitempty"`
+	// Owners has the token of the last run to follow each partition.
+	Owners map[int]uint64 `json:"owners,omitempty"`
 }
 
 // A positionFile keeps the positions of the partitions that this process follows.
@@ -39,6 +41,7 @@ type positionFile struct {
 	prefixes  []string
 	positions changes.Positions
 	token     uint64
+	claimed   bool // it has been written under that token
 }
 
 func openPositionFile(path string, cfg *changes.Config) (*positionFile, error) {
@@ -136,6 +139,9 @@ func (f *positionFile) replace(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := f.claim(&stored); err != nil {
+		return err
+	}
 	stored.Format, stored.Prefixes, stored.Token = positionsFormat, f.prefixes, max(stored.Token, f.token)
 	maps.Copy(stored.Positions, f.positions)
 	text, err := json.MarshalIndent(stored, "", "")
@@ -146,4 +152,23 @@ func (f *positionFile) replace(ctx context.Context) error {
 		return err
 	}
 	return folder.Sync() // an older file might lack a reset that has since been printed
+}
+
+// claim makes this run the owner of its partitions, as a name's claims and commits do. Sinks ignore a run once they have
+// heard from a later one, so its positions would then skip lines.
+func (f *positionFile) claim(stored *storedPositions) error {
+	if stored.Owners == nil {
+		stored.Owners = map[int]uint64{}
+	}
+	for p, own := range f.positions {
+		switch now, known := stored.Positions[p]; {
+		case stored.Owners[p] > f.token:
+			return fmt.Errorf("a later run with the same file has taken partition %d over", p)
+		case !f.claimed && known && !own.NeedsSnapshot && (now.NeedsSnapshot || now.Seq < own.Seq):
+			return fmt.Errorf("another run with the same file changed partition %d while this one was starting: start it again", p)
+		}
+		stored.Owners[p] = f.token
+	}
+	f.claimed = true
+	return nil
 }

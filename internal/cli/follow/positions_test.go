@@ -2,6 +2,7 @@ package follow
 
 import (
 	"encoding/json"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -106,4 +107,47 @@ func TestARollbackOfAPartitionThatStartsEmptyOutlivesItsRun(t *testing.T) {
 	cluster.Write(0, changestest.Put("new", "1"))
 	expect(t, opts, `p0 #0 rollback rewound`, `p0 #1 put "new" "1"`)
 	expect(t, opts)
+}
+
+// overlappingRuns returns a function that starts a run on one position file.
+func overlappingRuns(t *testing.T) func() *positionFile {
+	path := filepath.Join(t.TempDir(), "positions")
+	return func() *positionFile {
+		f, err := openPositionFile(path, &changes.Config{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return f
+	}
+}
+
+func save(t *testing.T, f *positionFile, token uint64, partition int, seq uint64) error {
+	f.token, f.positions = token, changes.Positions{partition: {History: 1, Branch: 1, Seq: seq}}
+	return f.write(t.Context())
+}
+
+func TestARunSavesNoPositionOfAPartitionThatALaterRunHasTaken(t *testing.T) {
+	start := overlappingRuns(t)
+	first := start()
+	if err := errors.Join(save(t, first, 1, 0, 10), save(t, start(), 2, 1, 5), save(t, first, 1, 0, 20), save(t, start(), 3, 0, 20)); err != nil {
+		t.Fatal(err)
+	}
+	if err := save(t, first, 1, 0, 30); err == nil || start().positions[0].Seq != 20 {
+		t.Errorf("a run that sinks ignore got %v, and left %v", err, start().positions)
+	}
+}
+
+func TestARunDoesNotBringBackAPositionThatWasTakenBackAsItStarted(t *testing.T) {
+	start := overlappingRuns(t)
+	first := start()
+	if err := save(t, first, 1, 0, 10); err != nil {
+		t.Fatal(err)
+	}
+	second := start()
+	if err := save(t, first, 1, 0, 0); err != nil {
+		t.Fatal(err)
+	}
+	if err := save(t, second, 2, 0, 10); err == nil || start().positions[0].Seq != 0 {
+		t.Errorf("got %v, and left %v", err, start().positions)
+	}
 }
