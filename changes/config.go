@@ -49,8 +49,12 @@ type Config struct {
 	Transactions bool
 
 	// Positions resumes where an earlier Consumer stopped. With Name, it is for a sink that stores positions along with
-	// their effects: a partition resumes from the one given, unless the name has committed a later one.
+	// their effects: a partition resumes from the one given, unless the name has been rewound or has committed a later one.
+	// Beside other processes of the name any commit comes first, since those may have taken the sink back meanwhile.
 	Positions Positions
+	// ChecksPositions says that the sink itself stops at an event whose After is past its stored position. An outdated
+	// entry of Positions can then skip nothing, so only a later commit comes before it.
+	ChecksPositions bool
 	// LastToken, if set, is the Token of the Consumer that stored Positions. This one's is higher, whatever the clocks say.
 	LastToken uint64
 	// From is where a partition starts if it has no position, here or under Name.

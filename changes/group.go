@@ -68,6 +68,14 @@ type group struct {
 	cutOff
 
 	starved map[int]bool // the partitions that it lost before it could commit anything, and has not committed since
+	claimed map[int]bool // those that it has ever owned
+	shared  bool         // a list has had another process
+}
+
+// noteClaim reports whether a partition can have had no earlier owner since this process joined.
+func (g *group) noteClaim(partition int) (first bool) {
+	first, g.claimed[partition] = !g.shared && !g.claimed[partition], true
+	return first
 }
 
 func (g *group) joined() bool { return g.members != nil }
@@ -171,6 +179,9 @@ func (g *group) listed(reply any, refused error) error {
 	}
 	if !slices.Equal(members, g.members) {
 		g.noteTakers(members)
+		g.shared = g.shared || slices.ContainsFunc(members, func(member string) bool {
+			return member != g.self && followedBy(member)&g.c.r.cfg.databases() != 0
+		})
 		g.members, g.roles, g.changedAt = members, make([]role, len(g.c.streams)), time.Now()
 		var followers [client.Databases][]string
 		for database := range followers {

@@ -33,13 +33,19 @@ func (c *Consumer) join(ctx context.Context) error {
 		}
 	}
 	seat := cmp.Or(cfg.Seat, Seat(rand.Text()))
-	c.group = &group{c: c, seat: seat, self: string(seat) + cfg.databases().suffix(), starved: map[int]bool{}}
+	c.group = &group{c: c, seat: seat, self: string(seat) + cfg.databases().suffix(), starved: map[int]bool{}, claimed: map[int]bool{}}
 	c.group.tend()
 	c.r.every(tick, c.group.tend)
 	return nil
 }
 
 func (c *Consumer) startsNow() bool { return c.r.cfg.From == Now && !c.r.cfg.InMemory }
+
+// isGiven reports whether the caller has a position for a partition. No start is stored there, as it would pass for a later commit.
+func (c *Consumer) isGiven(partition int) bool {
+	_, given := c.r.cfg.Positions[partition]
+	return given
+}
 
 // checkOptions binds the name in one partition, which all its processes ask, and returns that. If each checked only its
 // own share, two that began together with different options would both pass.
@@ -64,7 +70,7 @@ func (c *Consumer) checkOptions(ctx context.Context, lowest int) (int, error) {
 
 // ask returns a binding that leaves it to the partition whether the name can start there.
 func (c *Consumer) ask(p int, then func(past string)) *request {
-	if c.startsNow() {
+	if c.startsNow() && !c.isGiven(p) {
 		return c.bind(p, then, "NOW", "ASK")
 	}
 	return c.bind(p, then)
@@ -137,6 +143,7 @@ func (c *Consumer) fixStarts(ctx context.Context, partitions []int, first int) e
 		unanswered[database]++
 		c.r.submit(c.ask(p, func(past string) {
 			switch {
+			case c.isGiven(p) && past != "USED":
 			case past == "UNSURE":
 				unsure = append(unsure, p)
 			case known[database] != "USED":

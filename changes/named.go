@@ -61,17 +61,6 @@ func (s *stream) standBy() {
 	s.resumeInMemory()
 }
 
-// resumeInMemory goes on from what this process holds, whatever the name has committed.
-func (s *stream) resumeInMemory() {
-	if !s.placed {
-		s.start(Position{History: s.c.r.history, NeedsSnapshot: true}, true)
-		return
-	}
-	if s.open(); s.claimed { // or a quiet partition would seem to lag for good
-		s.acknowledged, s.uncommitted = new(s.delivered), true
-	}
-}
-
 func (s *stream) claimAnswered(reply any, refused error) error {
 	if client.Code(refused) == "SPARED" {
 		s.spared, s.sparedAt = strings.TrimPrefix(client.Message(refused), "SPARED "), time.Now()
@@ -91,35 +80,8 @@ func (s *stream) claimAnswered(reply any, refused error) error {
 	if f.Err() != nil {
 		return f.Err()
 	}
-	given, isGiven := s.c.r.cfg.Positions[s.partition]
-	switch cfg := &s.c.r.cfg; {
-	case cfg.InMemory:
-		s.resumeInMemory()
-		return nil
-	case isGiven && !given.NeedsSnapshot && given.Seq >= pos.Seq: // opening it tells of any loss since
-		pos, stored, s.resumed, s.uncommitted = given, true, true, true
-	case !rewound:
-	case cfg.Resync || cfg.From == Snapshot && pos.Seq == 0:
-		pos, stored = Position{History: pos.History, NeedsSnapshot: true}, true
-		if cfg.Resync { // else the snapshot's own rollback will do
-			s.tellRewound(0, pos)
-		}
-	default: // with Now too, since joining stored a start, and so the name's record has been lost since
-		s.tellRewound(keep, pos)
-		stored = true
-	}
-	s.start(pos, stored)
+	s.resume(record{pos, stored, rewound, keep})
 	return nil
-}
-
-// tellRewound queues the rollback that a claim reported. The stream resumes later than keep if the
-// name began there with Now.
-func (s *stream) tellRewound(keep uint64, resume Position) {
-	e := Event{Partition: s.partition, Kind: KindRollback, Reason: Rewound, Seq: keep, Resume: resume, Token: s.token}
-	if keep == resume.Seq {
-		e.Branch = resume.Branch
-	}
-	s.c.queue = append(s.c.queue, e)
 }
 
 // commitStart stores a new consumer's first position before anything is delivered. Otherwise a

@@ -155,6 +155,15 @@ func (c *Cluster) Rewind(partition int, seq uint64) {
 	})
 }
 
+// Reset leaves a name as a snapshot does that no commit has followed.
+func (c *Cluster) Reset(partition int, name string) {
+	c.update(func() {
+		p := c.partitions[partition]
+		n := p.name(name)
+		n.rewound, n.position = true, &changes.Fork{Branch: p.log[0].Branch}
+	})
+}
+
 // Lose starts a partition empty, with a log that has none of its branches.
 func (c *Cluster) Lose(partition int) {
 	c.Rewind(partition, 0)
