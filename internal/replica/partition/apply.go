@@ -115,7 +115,28 @@ func (c *Copy) finishApplying(last record.Index, err error) {
 	if err != nil {
 		panic(c.broken("records %d to %d passed their checksums but cannot be applied: %v", c.applied+1, last, err))
 	}
+	c.setApplied(c.applied+1, last)
+}
+
+// setApplied says that the keys now stand at record last, having taken the records from first on. With first beyond
+// last they have taken none: they were cut back or replaced.
+//
+// Keys that skipped a change, or went back behind one that stays in the log, would go on to log changes that fit no
+// other copy. So every build checks for both.
+func (c *Copy) setApplied(first, last record.Index) {
+	skips := first <= last && first > c.applied+1 && c.lastChange > c.applied && c.lastChange < first
+	goesBack := last < c.applied && last != c.log.Last.Index
+	if skips || goesBack || last > c.log.Last.Index {
+		panic(c.broken("keys at record %d cannot take records %d to %d of a log that ends at %d", c.applied, first, last, c.log.Last.Index))
+	}
 	c.applied = last
+}
+
+// requireCurrentKeys panics unless the keys hold every change in the log, and no other.
+func (c *Copy) requireCurrentKeys() {
+	if c.undo || c.applied < c.lastChange {
+		panic(c.broken("a command ran on keys at record %d, but the log has changes up to %d", c.applied, c.lastChange))
+	}
 }
 
 // aside is work on the keys that is done on its own thread. Changing a million members

@@ -116,11 +116,12 @@ func (t *Txn) endWrite(g *Gate) {
 	if t.tied() {
 		r.MarkTie()
 	}
+	c.requireCurrentKeys()
 	c.useLane(t.Lane)
 	if c.write(r); t.tied() {
 		t.noteTie()
 	}
-	c.applied = c.log.Last.Index
+	c.setApplied(c.log.Last.Index, c.log.Last.Index)
 	if changes > 0 {
 		t.Tx.Commit(c.applied)
 	} else {

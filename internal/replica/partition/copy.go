@@ -133,7 +133,7 @@ type Copy struct {
 
 	data *store.Store // nil while the copy is empty
 	// applied is the last record whose changes are in data. Only on an active, or a former one, is it beyond the saved
-	// point. data can then undo the changes in between.
+	// point. data can then undo the changes in between. Only setApplied moves it.
 	applied    record.Index
 	undo       bool // the log has been cut, and data has yet to undo its changes after applied
 	unreleased bool // data holds undo for records that are saved
@@ -298,6 +298,9 @@ func (c *Copy) lookAtKeys() *sizes {
 // remember adds records to the log in memory.
 func (c *Copy) remember(run record.Run) {
 	for r := range run.All() {
+		if r.Seq() != c.log.Last.Seq {
+			c.lastChange = c.log.Last.Index + 1
+		}
 		c.log.Append(r)
 		c.note(c.log.Last.Index, r, c.log.Saved)
 	}
@@ -313,7 +316,8 @@ func (c *Copy) cut(keep record.Index) {
 	c.log.Cut(keep)
 	c.cutTo(keep)
 	if c.applied > keep {
-		c.applied, c.undo, c.undoBytes = keep, true, c.undoBytes+bytes-c.log.ChunkBytes
+		c.setApplied(keep+1, keep)
+		c.undo, c.undoBytes = true, c.undoBytes+bytes-c.log.ChunkBytes
 	}
 	if s := c.upkeep.snapshotting; s != nil && s.base.Index > keep {
 		s.spoiled = true

@@ -234,7 +234,7 @@ func (c *Copy) negotiate(f *Follower, m *Message) {
 	f.state, f.start, f.next, f.told, f.silentSince, f.hasHistory = starting, Start, keep.Index+1, 0, 0, false
 	f.hasBacklog = false
 	switch {
-	case keep.Index < m.Saved, keep.Index < c.log.Floor().Index, keep.Index == 0 && c.refillsNewCopies():
+	case keep.Index < m.Saved, keep.Index < c.log.Floor().Index, keep.Index == 0 && c.hasSnapshotToSend():
 		f.start = Refill
 	case keep.Index < c.log.Base.Index, !f.required && keep.Index+liveRecords < c.log.Last.Index:
 		f.start = Fill

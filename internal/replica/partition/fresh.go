@@ -37,6 +37,11 @@ func (c *Copy) outgrewSnapshot() bool {
 // refillsNewCopies reports that an empty copy starts from a snapshot, and so must fetch the history before that.
 func (c *Copy) refillsNewCopies() bool { return c.files.Base.Index > 0 || c.outgrewSnapshot() }
 
+// hasSnapshotToSend reports that a refill would not leave an empty copy empty, and so due for another.
+func (c *Copy) hasSnapshotToSend() bool {
+	return c.files.Base.Index > 0 || c.outgrewSnapshot() && c.mayStartFresh(c.seal)
+}
+
 // StartFresh returns a snapshot of an epoch's active that holds only saved records, or nil if the file should be read
 // instead. It blocks. End it with Close.
 func (c *Copy) StartFresh(epoch record.Epoch) *Fresh {
@@ -48,7 +53,7 @@ func (c *Copy) StartFresh(epoch record.Epoch) *Fresh {
 		return nil
 	}
 	ticket := &Ticket{copy: c}
-	if !ticket.lockWhen(func() bool { c.unapplyTail(); return true }) {
+	if !ticket.lockWhen(func() bool { c.apply(); return true }) {
 		return nil
 	}
 	if !c.mayStartFresh(epoch) {
@@ -66,15 +71,6 @@ func (c *Copy) StartFresh(epoch record.Epoch) *Fresh {
 		return nil
 	}
 	return f
-}
-
-// unapplyTail takes an active's keys back to its saved point while it runs no commands, as a new active's are. A
-// partition that is short of copies cannot save that tail before the refill has ended.
-func (c *Copy) unapplyTail() {
-	if l := &c.log; c.lead != nil && c.lead.phase == opening && c.applied > l.Saved && c.upkeep.snapshotting == nil {
-		c.applied, c.undo, c.undoBytes = l.Saved, true, c.undoBytes+l.BytesAfter(l.Saved, c.backlogBytes())
-	}
-	c.apply()
 }
 
 // mayStartFresh refuses keys that have unsaved changes if only this refill can get those saved.

@@ -12,6 +12,8 @@ type metadata struct {
 	// heeded is the last record whose saving matters to any of the rest, or 0 once that has been dealt with and there is
 	// no mail. Few records are such, and the others need not bring all this into the cache.
 	heeded record.Index
+	// lastChange is a record after which the log changes no key.
+	lastChange record.Index
 
 	requests  requests
 	consumers consumers
@@ -52,6 +54,7 @@ func (m *metadata) note(i record.Index, r record.Record, saved record.Index) {
 
 // cutTo forgets the records after keep, which are unsaved.
 func (m *metadata) cutTo(keep record.Index) {
+	m.lastChange = min(m.lastChange, keep)
 	m.requests.cut(keep)
 	m.consumers.cut(keep)
 	m.outbox.cut(keep)
@@ -77,7 +80,7 @@ func (m *metadata) storeIn(b *history.Base) {
 }
 
 func (m *metadata) loadFrom(b *history.Base) {
-	m.heeded = b.Index
+	m.heeded, m.lastChange = b.Index, b.Index
 	m.requests.reset(b.Requesters)
 	m.consumers = consumers{saved: b.Consumers}
 	m.lastMessage, m.channels = b.Index, channels{since: b.Index}

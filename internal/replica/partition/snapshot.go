@@ -304,7 +304,8 @@ func (c *Copy) replace(base *history.Base, keys *store.Store) {
 		c.former.branches, c.former.saved = slices.Clone(c.log.Branches), c.log.Saved
 	}
 	c.log.Reset(base)
-	c.data, c.applied, c.undo, c.undoBytes, c.largeWrite = keys, base.Index, false, 0, 0
+	c.setApplied(base.Index+1, base.Index)
+	c.data, c.undo, c.undoBytes, c.largeWrite = keys, false, 0, 0
 	c.loadFrom(base)
 	c.sizes = sizes{bytes: keys.Bytes(), fileBytes: keys.SnapshotBytes(), stale: true}
 	c.files.Replace(base, keys.SnapshotBytes())

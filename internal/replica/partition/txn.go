@@ -113,6 +113,7 @@ func (c *Copy) Begin(t *Txn, slot int, class admit.Class, r *Request) Verdict {
 		c.unlock()
 		return v
 	}
+	c.requireCurrentKeys()
 	if class.Writes() && c.unreleased {
 		c.unreleased = false
 		c.data.Release(c.log.Saved)

@@ -46,7 +46,8 @@ func (c *Copy) Adopt(loaded *Copy, now host.Instant) {
 	c.lock()
 	defer c.unlock()
 	c.log, c.metadata, c.files, c.upkeep = loaded.log, loaded.metadata, loaded.files, loaded.upkeep
-	c.data, c.applied, c.sizes = loaded.data, loaded.applied, sizes{stale: true}
+	c.data, c.sizes = loaded.data, sizes{stale: true}
+	c.setApplied(1, loaded.applied)
 	c.takeCarried(c.unloaded.Load().carried)
 	if loaded.seal == c.seal && c.lead != nil { // the log has a branch of this epoch already, from a forgotten line of maps
 		c.seal--

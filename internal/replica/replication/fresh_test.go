@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -57,10 +55,10 @@ func TestAFreshSnapshotGivesWayToTheKeepersAndTheNextRefillReadsTheFile(t *testi
 }
 
 // The active has run a write that only its dead replica's successor can save.
-func TestAnActiveThatIsShortOfCopiesSendsItsSavedKeys(t *testing.T) {
+func TestAnActiveThatIsShortOfCopiesFillsANewOneAndPassesNothingOffAsSaved(t *testing.T) {
 	p := withLongLog(t)
 	c := p.a.Copies.Get(0)
-	saved := c.Marks().Seq
+	saved := c.Marks()
 	dead := &node{self: partmap.Member{Node: 3, Boot: 1}}
 	p.a.Machine.Disk().Latency = time.Second
 	p.a.Process().Go(func() {
@@ -72,8 +70,10 @@ func TestAnActiveThatIsShortOfCopiesSendsItsSavedKeys(t *testing.T) {
 	must(0, p.world.Run(10*time.Millisecond))
 	p.epoch([]*node{p.a, dead}, p.b.self.Node)
 	p.a.Machine.Disk().Latency = 0
-	p.await("the refill", func() bool { return strings.Contains(p.b.logged.String(), "refilled") })
-	if log := p.b.logged.String(); !strings.Contains(log, fmt.Sprintf("seq=%d\n", saved)) {
-		t.Errorf("the snapshot is not of change %d:\n%s", saved, log)
+	p.await("the new copy to sync the whole log", func() bool {
+		return p.b.Copies.Get(0).Marks().Synced == c.Marks().Last
+	})
+	if has := p.b.Copies.Get(0).Marks(); has.Saved != saved.Saved || has.Seq != saved.Seq+1 {
+		t.Errorf("it is at %+v, and before the unsaved write the active was at %+v", has, saved)
 	}
 }
