@@ -173,6 +173,10 @@ func (c *connection) Consume(call gateway.ConsumeCall, out *resp.Writer) {
 	})
 	m, number := c.find(r, call)
 	if m == nil {
+		if why := r.beyond(call); why != "" {
+			out.Error(why)
+			return
+		}
 		r.config.Seat = c.inherit(call.User, r.member, r.number)
 		if m, err = c.join(r, call); err != nil {
 			out.Error(refusal("UNAVAILABLE", err))

@@ -211,8 +211,7 @@ func TestAUserWhoHasBeenLimitedGetsNothingThatWasReadAhead(t *testing.T) {
 			t.Fatal(err)
 		}
 		r.grant = users.GrantOf("idx")
-		// It joins again, so that the nodes judge what it may read.
-		if _, lines, err := r.call("n " + r.cursor + " COUNT 1"); lines != " rejoin" {
+		if _, lines, err := r.call("n " + r.cursor + " COUNT 1"); client.Code(err) != "NOPERM" {
 			t.Errorf("with %s, the old cursor gave %q, %v", limit, lines, err)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"example.com/baton/changes"
 	"example.com/baton/client"
 	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/gateway"
 )
 
 const (
@@ -33,6 +34,24 @@ type request struct {
 // stallsAt returns when a client that makes no call after this one will have stalled.
 func (r *request) stallsAt() time.Time {
 	return time.Now().Add(r.block + cmp.Or(r.config.StallLimit, changes.DefaultStallLimit))
+}
+
+// beyond returns the refusal of a request that passes its user's limits, or "". The nodes may grant the user more.
+func (r *request) beyond(call gateway.ConsumeCall) string {
+	databases := r.config.Databases
+	if len(databases) == 0 {
+		databases = []int{0}
+	}
+	for _, database := range databases {
+		if !call.Grant.Limits.AllowsDatabase(database) {
+			return command.NoDatabase(call.User, database)
+		}
+	}
+	var prefixes [][]byte
+	for _, prefix := range r.config.Prefixes {
+		prefixes = append(prefixes, []byte(prefix))
+	}
+	return command.FilterRefusal(call.User, call.Grant.Limits, prefixes)
 }
 
 var errSyntax = errors.New(command.ErrTextSyntax)

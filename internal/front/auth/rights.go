@@ -73,6 +73,24 @@ func (l *Limits) covers(other *Limits) bool {
 	return !slices.ContainsFunc(other.prefixes, func(prefix []byte) bool { return !l.AllowsKey(prefix) })
 }
 
+// ParseGrant reads a user's rights, joined by commas, and its limits.
+func ParseGrant(rights string, limits []string) (g Grant, err error) {
+	for name := range strings.SplitSeq(rights, ",") {
+		right, ok := rightNames[name]
+		if !ok {
+			return Grant{}, errors.New("the rights must be read, data, streams, admin or all, joined by commas")
+		}
+		g.Rights |= right
+	}
+	if g.Limits, err = parseLimits(limits); err != nil {
+		return Grant{}, err
+	}
+	if g.Limits != nil && g.Rights&Admin != 0 {
+		return Grant{}, errors.New("a user with the admin right can have no limits, since a backup shows every key")
+	}
+	return g, nil
+}
+
 // parseLimits reads the words after a user's password.
 func parseLimits(words []string) (*Limits, error) {
 	if len(words) == 0 {

@@ -119,22 +119,11 @@ func (u Users) add(fields []string) error {
 	if strings.HasPrefix(strings.ToLower(fields[2]), "sha256:") && !strings.HasPrefix(fields[2], "sha256:") {
 		return errors.New("write sha256: in lower case, or the digest itself would be the password")
 	}
-	var rights Rights
-	for name := range strings.SplitSeq(fields[1], ",") {
-		right, ok := rightNames[name]
-		if !ok {
-			return errors.New("the rights must be read, data, streams, admin or all, joined by commas")
-		}
-		rights |= right
-	}
-	limits, err := parseLimits(fields[3:])
+	grant, err := ParseGrant(fields[1], fields[3:])
 	if err != nil {
 		return err
 	}
-	if limits != nil && rights&Admin != 0 {
-		return errors.New("a user with the admin right can have no limits, since a backup shows every key")
-	}
-	grant, digest := Grant{rights, limits}, sha256.Sum256([]byte(fields[2]))
+	digest := sha256.Sum256([]byte(fields[2]))
 	if digits, ok := strings.CutPrefix(fields[2], "sha256:"); ok {
 		decoded, err := hex.DecodeString(digits)
 		if err != nil || len(decoded) != sha256.Size {

@@ -24,6 +24,7 @@ type Client struct {
 	password  atomic.Pointer[string] // of its last login; nil before the first
 	database  int
 	anonymous auth.Rights
+	ceiling   *auth.Grant // see Confine
 	tracking  bool
 	caching   cachingState
 }
@@ -61,7 +62,7 @@ func NewClient(id uint64, addr, localAddr string, nowMs int64, anonymous auth.Ri
 // Reset does RESET's part. The caller must also return its Writer to RESP2.
 func (cl *Client) Reset() {
 	cl.SetSubscribed(false)
-	cl.Bound = false
+	cl.Bound, cl.ceiling = false, nil
 	cl.Access, cl.tracking, cl.caching = Access{Grant: auth.Grant{Rights: cl.anonymous}}, false, notCaching
 	cl.SetDatabase(0)
 	cl.relabel(func(l *Labels) { l.LoggedIn, l.Name, l.User, l.Proto = false, "", defaultUser, 2 })

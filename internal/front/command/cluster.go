@@ -312,8 +312,9 @@ func clusterIdentity(c *Call) {
 		c.Out.Error("CLUSTERDOWN This node has no map yet")
 		return
 	}
-	c.Out.Map(2)
+	c.Out.Map(3)
 	WriteIdentity(c.Out, m)
+	intField(c.Out, "confines", 1) // it knows BATON CONFINE
 }
 
 func (l *layout) encodeActives(w *resp.Writer, since uint64) (nodes int) {

@@ -66,7 +66,7 @@ func (c *Call) logIn(user, password string) bool {
 	if grant.Rights == 0 {
 		return c.fail("WRONGPASS invalid username-password pair or user is disabled.")
 	}
-	c.Client.Grant = grant
+	c.Client.setGrant(grant)
 	c.Client.password.Store(&password)
 	c.Client.relabel(func(l *Labels) { l.User, l.LoggedIn = user, true })
 	return true

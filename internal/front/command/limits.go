@@ -2,6 +2,7 @@ package command
 
 import (
 	"fmt"
+	"slices"
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/front/auth"
@@ -20,7 +21,21 @@ func (cl *Client) MaySee(key []byte) bool { return cl.Limits.AllowsKey(key) }
 
 // NoDatabase is the error for a database that the client's user may not use.
 func (cl *Client) NoDatabase(database int) string {
-	return fmt.Sprintf("NOPERM User %s has no permissions to use database %d", cl.Labels().User, database)
+	return NoDatabase(cl.Labels().User, database)
+}
+
+// NoDatabase is the error for a database that a user may not use.
+func NoDatabase(user string, database int) string {
+	return fmt.Sprintf("NOPERM User %s has no permissions to use database %d", user, database)
+}
+
+// FilterRefusal is the error for a stream whose prefixes could show keys outside its user's, or "".
+func FilterRefusal(user string, limits *auth.Limits, prefixes [][]byte) string {
+	hidden := func(prefix []byte) bool { return !limits.AllowsKey(prefix) }
+	if len(prefixes) == 0 && hidden(nil) || slices.ContainsFunc(prefixes, hidden) {
+		return fmt.Sprintf("NOPERM User %s must ask for prefixes that start with one of %q", user, limits.Prefixes())
+	}
+	return ""
 }
 
 // Regrant gives a client what its user has now. It reports false, and changes nothing, if that would take anything
@@ -31,9 +46,21 @@ func (cl *Client) Regrant(users auth.Users) (kept bool) {
 		return false
 	}
 	if cl.Labels().LoggedIn {
-		cl.Grant = users.GrantOf(cl.Labels().User)
+		cl.setGrant(users.GrantOf(cl.Labels().User))
 	}
 	return true
+}
+
+// Confine keeps the client within a grant, in place of any earlier one, whatever its user has or gains.
+func (cl *Client) Confine(ceiling auth.Grant, users auth.Users) {
+	cl.ceiling = &ceiling
+	cl.setGrant(users.GrantOf(cl.Labels().User))
+}
+
+func (cl *Client) setGrant(ofUser auth.Grant) {
+	if cl.Grant = ofUser; cl.ceiling != nil {
+		cl.Grant = ofUser.Within(*cl.ceiling)
+	}
 }
 
 // LostRights reports whether the client may do anything that its user no longer may.

@@ -260,6 +260,7 @@ func table() []group {
 			container("BATON", "Serves the baton program.",
 				session("ADMIN request", 3, "Runs an operator's request, with the rights that it needs.").outsideMulti(),
 				session("BACKUP argument [argument ...]", -3, "Reads data for baton backup.").needs(auth.Admin).outsideMulti(),
+				session("CONFINE rights [limit ...]", -3, "Keeps a gateway's link within what that gateway grants its user.").outsideMulti(),
 				session("GATEWAY report", 3, "Takes a gateway's report of itself, and returns the cluster's totals.").outsideMulti(),
 				local("LEVEL", 2, batonLevel, "Returns the cluster's format level, even before a login.").beforeAuth(),
 				session("LOAD argument [argument ...]", -3, "Writes data for baton restore.").needs(auth.Admin).outsideMulti(),

@@ -1,19 +1,17 @@
 package feed
 
 import (
-	"fmt"
-	"slices"
 	"strings"
 
+	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
 )
 
 // checkFilter refuses a stream that could show keys outside its user's prefixes. Narrowing it
 // instead would let the consumer believe that it has every change.
 func (s *Streams) checkFilter(w *exec.Words, prefixes [][]byte) {
-	hidden := func(prefix []byte) bool { return !s.x.Client.MaySee(prefix) }
-	if len(prefixes) == 0 && hidden(nil) || slices.ContainsFunc(prefixes, hidden) {
-		w.Fail(fmt.Sprintf("NOPERM User %s must ask for prefixes that start with one of %q", s.x.Client.Labels().User, s.x.Client.Limits.Prefixes()))
+	if why := command.FilterRefusal(s.x.Client.Labels().User, s.x.Client.Limits, prefixes); why != "" {
+		w.Fail(why)
 	}
 	if w.Why == "" && !s.keepFilter(prefixes) {
 		w.Fail(exec.ErrNoStandingRoom)

@@ -203,6 +203,9 @@ func (g *Gateway) seat(c *client, raw host.Conn, attach func()) {
 // UsersChanged closes the connections whose users have lost a right or their password, and gives the others any new ones.
 // Call it when Config.Users has a new answer.
 func (g *Gateway) UsersChanged() {
+	for _, w := range g.workers {
+		w.Do(w.confineLinks)
+	}
 	for _, c := range g.roster.All() {
 		c.worker.Do(func() {
 			if !c.state.Regrant(g.cfg.Users()) {

@@ -56,6 +56,7 @@ type link struct {
 	// greeted says that the node has taken the login, identified that it is of the gateway's cluster,
 	// and up that it has also answered the request for its map.
 	up, greeted, identified bool
+	confinable              bool // see confine.go
 
 	congested bool // a queue had to stop sending, because out was full
 	flying    int
@@ -401,7 +402,9 @@ func (l *link) hear(input []byte) (n int, err error) {
 	case first.Kind == '+' && l.identified:
 		l.account.cluster.with((*public.Pin).Heard)
 	case first.Kind == '%' && !l.identified:
+		l.noteConfinable(reply)
 		err = l.identify(reply)
+		l.confine()
 	case first.Kind == '%':
 		if err = l.account.learn(l, reply); err == nil {
 			l.comeUp()

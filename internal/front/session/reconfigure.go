@@ -47,3 +47,25 @@ func (s *session) regrant() {
 		}
 	})
 }
+
+// batonConfine holds a link to what its gateway grants, as well as to what this node does.
+func (s *session) batonConfine(args [][]byte) bool {
+	var limits []string
+	for _, arg := range args[3:] {
+		limits = append(limits, string(arg))
+	}
+	ceiling, err := auth.ParseGrant(string(args[2]), limits)
+	switch users := s.srv.users(); {
+	case err != nil:
+		s.Out.Error("ERR " + err.Error())
+	case !s.Client.Labels().LoggedIn:
+		s.Out.Error("ERR only a connection that has logged in can be confined")
+	case users.GrantOf(s.Client.Labels().User).Within(ceiling).Rights == 0:
+		s.Out.Error("NOPERM this node and the gateway grant the user nothing in common: give them the same users")
+	default:
+		s.Client.Confine(ceiling, users)
+		s.ear.Relimit()
+		s.Out.OK()
+	}
+	return true
+}
