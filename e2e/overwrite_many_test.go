@@ -104,3 +104,21 @@ func TestADefaultConsumerCatchesUpWithSingleWritesToManyBitmaps(t *testing.T) {
 		t.Errorf("the rollbacks were %v", m.rollbacks)
 	}
 }
+
+func TestAConsumerThatAcceptsOnlyRenamesGetsAStringBeforeItIsRenamed(t *testing.T) {
+	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1})
+	app, _ := manyBitmaps(d, 0)
+	d.must(app.Set(d.ctx, "{t}log", strings.Repeat("a", 16<<20), 0).Err())
+	succeeds(app.TxPipelined(d.ctx, func(p redis.Pipeliner) error {
+		p.Set(d.ctx, "{t}other", strings.Repeat("b", 15<<20), 0) // so the renamed value no longer fits in the record
+		p.SetRange(d.ctx, "{t}log", 0, "NEW")
+		p.Rename(d.ctx, "{t}log", "{t}old")
+		p.Set(d.ctx, "{t}log", strings.Repeat("c", 20_000), 0)
+		p.Append(d.ctx, "{t}log", "d")
+		return nil
+	}))(t)
+	lines := d.cli("follow", "--json", "--until", "now", "--accept", "rename")
+	if before, _, renamed := strings.Cut(lines, `"rename"`); !renamed || !strings.Contains(before, `"NEWaaa`) {
+		t.Errorf("no rename follows the string's new value: renamed is %v", renamed)
+	}
+}

@@ -65,6 +65,8 @@ func (w *rewrite) plan(f *feed, r record.Record) {
 				w.superseded[earlier], w.bytes = true, w.bytes-lengthAfter(&w.changes[earlier])
 			}
 			latest[string(c.Key)] = i
+		} else if c.Op == record.Rename { // which takes the value that the sink has by then
+			delete(latest, string(c.Value))
 		}
 	}
 }
