@@ -22,3 +22,15 @@ tests:
         exp_alerts:
           - exp_labels: {job: baton, severity: critical}
             exp_annotations: {summary: "There is no controller, so a failed node would not be replaced."}
+  # The only node stops at 2m.
+  - interval: 1m
+    input_series:
+      - {series: 'baton_is_controller{job="baton",instance="a"}', values: 1 1 stale}
+      - {series: 'up{job="baton",instance="a"}', values: 1 1 0x3}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: BatonNoController}
+      - eval_time: 4m
+        alertname: BatonNoController
+        exp_alerts:
+          - exp_labels: {job: baton, severity: critical}
+            exp_annotations: {summary: "There is no controller, so a failed node would not be replaced."}
