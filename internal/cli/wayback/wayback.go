@@ -156,6 +156,7 @@ func (f *follower) open(ctx context.Context) (*changes.Consumer, error) {
 	cfg.From, cfg.Positions, cfg.Resync = changes.Snapshot, changes.Positions{}, false
 	cfg.Accept = []changes.Op{changes.OpOverwrite, changes.OpCut, changes.OpTouchFields, changes.OpRename}
 	cfg.RedisStreams = true
+	cfg.ChecksPositions = true // see admit
 	for p, at := range f.places {
 		cfg.Positions[p], f.vetted[branch{p, at.Position.Branch}] = at.Position, true
 	}
