@@ -187,7 +187,7 @@ func TestNothingRunsOffLoopbackWithoutACertificateOrLeaveTo(t *testing.T) {
 }
 
 func TestAClusterInTheClearTakesUpTLSAndFinishesItsUpgradeWithoutAStop(t *testing.T) {
-	released := succeeds(testcluster.BuildLastRelease())(t) // which may need the network
+	released := succeeds(testcluster.OldestRelease.Build())(t) // which may need the network
 	if !onOwnLAN(t) {
 		return
 	}

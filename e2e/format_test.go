@@ -25,7 +25,7 @@ import (
 	"example.com/baton/internal/testing/upgrade"
 )
 
-var writeFormat = flag.Bool("write-format", false, "add testdata/format-N.zip for the current format version; never replace a released one")
+var writeFormat = flag.Bool("write-format", false, "add testdata/format-N.zip for the current format version")
 
 // A format's archive holds a killed node's folder (n0/), a backup of it (backup/), and what its
 // streams had delivered (changes).
@@ -112,7 +112,7 @@ func checkTransactions(t *testing.T, c *testcluster.Cluster, rounds int) {
 	conn := wire.Dial(t, c.Node(0).Addr, 2)
 	for key, partition := range map[string]string{"b": "0", "a": "3"} {
 		conn.Want(fmt.Sprintf(`$"%d"`, rounds), "GET", key)
-		if ties := formatTies(t, conn, partition); len(ties.Needs) != 1 || len(ties.Open) != 0 || len(ties.Records) < rounds-1 {
+		if ties := formatTies(t, conn, partition); len(ties.Needs) != 1 || len(ties.Open) != 0 {
 			t.Errorf("after %d transactions, partition %s has %+v", rounds, partition, ties)
 		}
 	}
@@ -130,22 +130,55 @@ func commandsTo(t *testing.T, c *testcluster.Cluster) func(string) string {
 	}
 }
 
+func writeFormatRound(t *testing.T, c *testcluster.Cluster, round int) {
+	do := commandsTo(t, c)
+	for _, command := range strings.FieldsFunc(formatRounds[round], func(r rune) bool { return r == '|' || r == '\n' }) {
+		do(command)
+	}
+	writeTimeline(t, c, round)
+	writeTransaction(t, c)
+	if writeAdditions(t, c, round); round < 2 {
+		do("RPUSH filler " + strings.Repeat(strings.Repeat("x", 900)+" ", 300)) // a quarter of the budget makes a segment
+	}
+}
+
+// checkFormatRounds wants what a program of that format wrote in the first round, or in all three.
+func checkFormatRounds(t *testing.T, c *testcluster.Cluster, version, rounds int) {
+	do := commandsTo(t, c)
+	for command, replies := range formatReads {
+		want := replies[0]
+		if rounds == 1 {
+			want = replies[1]
+		}
+		if got := do(command); got != want {
+			t.Errorf("format %d: %s gives %s, want %s", version, command, got, want)
+		}
+	}
+	if version >= 2 {
+		checkAdditions(t, c, rounds)
+	}
+	if version >= 4 {
+		checkTimeline(t, c, rounds)
+		checkTransactions(t, c, rounds)
+	}
+}
+
+// keep adds a file to the test data. It replaces none, since a release's files must stay as it wrote them.
+func keep(t *testing.T, path string, content []byte) {
+	file := succeeds(os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644))(t)
+	succeeds(file.Write(content))(t)
+	noError(t, file.Close())
+}
+
 func makeFormatArchive(t *testing.T) []byte {
 	ctx, dir := t.Context(), t.TempDir()
 	c := testcluster.New(t, testcluster.Options{
 		Nodes: 1, Partitions: 4, Dir: dir, Flags: []string{"--machine", "m", "--history-budget", "1MiB", "--journal-size", "128MiB"},
 	})
-	for round, commands := range formatRounds {
-		do := commandsTo(t, c)
-		for _, command := range strings.FieldsFunc(commands, func(r rune) bool { return r == '|' || r == '\n' }) {
-			do(command)
-		}
-		writeTimeline(t, c, round)
-		writeTransaction(t, c)
-		if writeAdditions(t, c, round); round == 2 {
+	for round := range formatRounds {
+		if writeFormatRound(t, c, round); round == 2 {
 			break
 		}
-		do("RPUSH filler " + strings.Repeat(strings.Repeat("x", 900)+" ", 300)) // a quarter of the budget makes a segment
 		soon(t, "a segment", func() bool { return len(succeeds(filepath.Glob(dir+"/n0/history-*[0-9]"))(t)) > round })
 		succeeds(c.RunCLI(ctx, "follow", "--until", "now", "--name", fmt.Sprint("reader", round)))(t)
 		if round == 0 {
@@ -176,7 +209,7 @@ func unpack(t *testing.T, packed []byte) (dir string) {
 
 func TestFoldersAndBackupsOfEveryFormatOpen(t *testing.T) {
 	if *writeFormat {
-		noError(t, os.WriteFile(formatArchive(blockfile.Version), makeFormatArchive(t), 0o644))
+		keep(t, formatArchive(blockfile.Version), makeFormatArchive(t))
 	}
 	for version := 1; version <= blockfile.Version; version++ {
 		ctx, dir := t.Context(), unpackFormat(t, version)
@@ -193,25 +226,18 @@ func TestFoldersAndBackupsOfEveryFormatOpen(t *testing.T) {
 		restored := testcluster.New(t, testcluster.Options{Nodes: 1, NoInit: true})
 		succeeds(restored.RunCLI(ctx, "restore", filepath.Join(dir, "backup")))(t)
 		for i, c := range []*testcluster.Cluster{opened, restored} {
-			do := commandsTo(t, c)
-			for command, want := range formatReads {
-				if got := do(command); got != want[i] {
-					t.Errorf("format %d: %s gives %s, want %s", version, command, got, want[i])
-				}
-			}
-			if version >= 2 {
-				checkAdditions(t, c, []int{3, 1}[i])
-			}
-			if version >= 4 {
-				checkTimeline(t, c, []int{3, 1}[i])
-				checkTransactions(t, c, []int{3, 1}[i])
-			}
+			checkFormatRounds(t, c, version, []int{3, 1}[i])
 			cache := wire.Dial(t, c.Node(0).Addr, 2)
 			cache.Want("+OK", "SELECT", "15")
 			cache.Want(":0", "DBSIZE")
 			cache.Want(":1", "MSETNX", "string", "1", "counter", "2")
 			if log := c.Logs(1000); strings.Contains(log, "level=ERROR") {
 				t.Errorf("format %d was not read cleanly", version)
+			}
+		}
+		for _, partition := range []string{"0", "3"} {
+			if version >= 4 && len(formatTies(t, wire.Dial(t, opened.Node(0).Addr, 2), partition).Records) < 2 {
+				t.Errorf("format %d: the history of partition %s lacks its transactions", version, partition)
 			}
 		}
 		inOrder := func(text string) []printedLine {

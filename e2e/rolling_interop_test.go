@@ -21,18 +21,18 @@ import (
 	"example.com/baton/internal/testing/upgrade"
 )
 
-// releases returns the program of the last release, and this one's.
+// releases returns the program of the oldest release, and this one's.
 func releases(t *testing.T) (last, this string) {
-	return succeeds(testcluster.BuildLastRelease())(t), succeeds(testcluster.Build(false, ""))(t)
+	return succeeds(testcluster.OldestRelease.Build())(t), succeeds(testcluster.Build(false, ""))(t)
 }
 
 // sellThrough starts the cluster's current program on an on-sale through a gateway, with two consumers. The function
 // ends that, and fails the test if any request has failed, or any answer or stream has broken a promise.
-func sellThrough(t *testing.T, c *testcluster.Cluster, g *testcluster.Gateway, flags ...string) (end func()) {
-	cmd := c.Command(t.Context(), append([]string{
+func sellThrough(t *testing.T, c *testcluster.Cluster, g *testcluster.Gateway) (end func()) {
+	cmd := c.Command(t.Context(),
 		"bench", "onsale", "--json", "--gateway", g.Addr, "--consumers", "2", "--own-keys",
 		"--duration", "10m", "--warmup", "0s", "--keys", "5000", "--rate", "1000", "--connections", "8",
-	}, flags...)...)
+	)
 	var stdout bytes.Buffer
 	cmd.Stdout = &stdout
 	progress := bufio.NewReader(succeeds(cmd.StderrPipe())(t))
@@ -59,7 +59,7 @@ func sellThrough(t *testing.T, c *testcluster.Cluster, g *testcluster.Gateway, f
 	}
 }
 
-func TestAClusterOfTheLastReleaseIsUpgradedUnderLoad(t *testing.T) {
+func TestAClusterOfTheOldestReleaseIsUpgradedUnderLoad(t *testing.T) {
 	last, this := releases(t)
 	if !onOwnLAN(t) {
 		return
@@ -84,7 +84,7 @@ func TestAClusterOfTheLastReleaseIsUpgradedUnderLoad(t *testing.T) {
 	}
 	start(early, this)
 	start(late, last)
-	// These consumers are the last release's, and the first two run to the end.
+	// These consumers are the old release's, and the first two run to the end.
 	endEarly, endLate := sellThrough(t, c, early), sellThrough(t, c, late)
 	c.UseBinary(this)
 	op.says("with the new release, one at a time: (n., ){3}n.\n", "upgrade")
@@ -122,14 +122,56 @@ func TestAClusterOfTheLastReleaseIsUpgradedUnderLoad(t *testing.T) {
 	endEarly()
 	endLate()
 	op.says("on 4 nodes, format level 4\n", "status")
-	for line := range strings.Lines(c.Logs(1e6)) { // three copies would hide a file that one release could not read
+	wantCleanLogs(t, c)
+}
+
+// The last release has this one's format level, so the way back never closes.
+func TestAClusterOfTheLastReleaseIsUpgradedUnderLoadAndGoesBack(t *testing.T) {
+	last, this := succeeds(testcluster.LastRelease.Build())(t), succeeds(testcluster.Build(false, ""))(t)
+	ctx, c := t.Context(), testcluster.New(t, testcluster.Options{Nodes: 4, Partitions: 64, Binary: last})
+	op, g, dir := operate(t, c), succeeds(c.StartGateway(ctx, testcluster.HandoverFlag))(t), t.TempDir()
+	noError(t, appOf(t, c).Set(ctx, "seat", "ada", 0).Err())
+	endOld := sellThrough(t, c, g)
+	c.UseBinary(this)
+	endNew := sellThrough(t, c, g)
+	for _, program := range []string{this, last} {
+		for _, n := range c.Nodes() {
+			noError(t, upgrade.Step(ctx, c, n, program))
+			if n.Index == 1 { // each release's gateway meets role changes among both
+				g.Binary = program
+				replace(t, g)()
+			}
+		}
+		op.await("every node and gateway has changed its release", func(s *admin.Status) bool {
+			behind := func(version string) bool { return (version == testcluster.LastRelease.Name) != (program == last) }
+			return !slices.ContainsFunc(s.Nodes, func(n admin.Node) bool { return behind(n.Version) }) &&
+				len(s.Gateways) == 1 && !behind(s.Gateways[0].Version)
+		})
+		if program == this {
+			op.cli("backup", dir+"/new")
+		}
+	}
+	endOld()
+	endNew()
+	wantCleanLogs(t, c)
+
+	restored := testcluster.New(t, testcluster.Options{Nodes: 1, NoInit: true, Binary: last})
+	succeeds(restored.RunCLI(ctx, "restore", dir+"/new"))(t)
+	if seat := succeeds(appOf(t, restored).Get(ctx, "seat").Result())(t); seat != "ada" {
+		t.Errorf("the last release restores the seat as %s's", seat)
+	}
+}
+
+// wantCleanLogs looks for a file that one release could not read, which three copies would hide.
+func wantCleanLogs(t *testing.T, c *testcluster.Cluster) {
+	for line := range strings.Lines(c.Logs(1e6)) {
 		if strings.Contains(line, "level=ERROR") || strings.Contains(line, "damage") || strings.Contains(line, "malformed") {
 			t.Errorf("a log has: %s", line)
 		}
 	}
 }
 
-func TestTheLastReleaseIsRefusedOnceTheUpgradeIsFinished(t *testing.T) {
+func TestTheOldestReleaseIsRefusedOnceTheUpgradeIsFinished(t *testing.T) {
 	last, this := releases(t)
 	ctx, c := t.Context(), testcluster.New(t, testcluster.Options{Nodes: 3, Partitions: 8, Level: format.Level3})
 	op, g := operate(t, c), succeeds(c.NewGateway("--timeout", "300ms"))(t)
@@ -150,7 +192,7 @@ func TestTheLastReleaseIsRefusedOnceTheUpgradeIsFinished(t *testing.T) {
 	}
 	logs(g.Node, "no link to a node")
 	if app.Set(ctx, "seat", "bob", 0).Err() == nil {
-		t.Error("the last release's gateway still writes")
+		t.Error("the old release's gateway still writes")
 	}
 	noError(t, g.Restart(ctx))
 	logs(g.Node, "this gateway must be upgraded")
@@ -172,7 +214,7 @@ func TestTheLastReleaseIsRefusedOnceTheUpgradeIsFinished(t *testing.T) {
 	}
 }
 
-func TestBackupsGoBackToTheLastReleaseUntilTheUpgradeIsFinished(t *testing.T) {
+func TestBackupsGoBackToTheOldestReleaseUntilTheUpgradeIsFinished(t *testing.T) {
 	last, this := releases(t)
 	ctx, c := t.Context(), testcluster.New(t, testcluster.Options{Nodes: 3, Partitions: 8, Binary: last})
 	op, dir := operate(t, c), t.TempDir()

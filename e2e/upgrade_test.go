@@ -36,9 +36,9 @@ func makeClusterArchive(t *testing.T, program string) []byte {
 
 func TestACrashedClusterOfEachReleaseIsUpgradedThroughKills(t *testing.T) {
 	if *writeCluster != "" {
-		noError(t, os.WriteFile(clusterArchive(filepath.Base(*writeCluster)), makeClusterArchive(t, *writeCluster), 0o644))
+		keep(t, clusterArchive(filepath.Base(*writeCluster)), makeClusterArchive(t, *writeCluster))
 	}
-	for _, release := range []string{"679f921", "70cda98", "1b2439f8"} {
+	for _, release := range []string{"679f921", "70cda98", "1b2439f8", "50838410"} {
 		t.Run(release, func(t *testing.T) { upgradeThroughKills(t, clusterArchive(release)) })
 	}
 }

@@ -80,7 +80,7 @@ The seed repeats the faults, but not the timing of the cluster or the load.`,
 	flags.StringVar(&options.Cluster.Binary, "baton", "", "the program to run (default: build ./cmd/baton)")
 	flags.BoolVar(&options.Cluster.Race, "race", false, "build it with the race detector")
 	flags.StringVar(&options.Cluster.Tags, "tags", "", "build it with these tags")
-	flags.BoolVar(&options.Mixed, "mixed", false, "have each node and gateway change between this release and the last whenever it starts")
+	flags.StringVar(&options.Mixed, "mixed", "", "an earlier `release`, such as v0.4.0: each node and gateway changes between it and this one whenever it starts")
 	flags.Uint64Var(&options.Seed, "seed", 0, "chooses the faults (default: a random one)")
 	flags.StringSliceVar(&kinds, "faults", convert[string](faults.Kinds()), "kinds of fault to apply")
 	flags.DurationVar(&options.Patience, "patience", time.Minute, "how long a healed cluster may take to be healthy")

@@ -15,6 +15,7 @@ import (
 
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/system"
 	"example.com/baton/internal/testing/check"
 	"example.com/baton/internal/testing/testcluster"
@@ -27,7 +28,7 @@ type Options struct {
 	Cluster  testcluster.Options
 	Workload workload.Config // the run sets Addrs, Gateways, Messages and Crossings
 	Gateways int             // each has clients and faults of its own
-	Mixed    bool            // nodes and gateways change between this release and the last at each start
+	Mixed    string          // an earlier release: nodes and gateways change between it and this one at each start
 	Seed     uint64
 	Kinds    []Kind
 	Duration time.Duration // no fault starts later
@@ -37,10 +38,10 @@ type Options struct {
 
 type run struct {
 	Options
-	cluster     *testcluster.Cluster
-	record      *check.Recorder
-	gateways    []*testcluster.Gateway
-	lastRelease string // its program, if the run is mixed
+	cluster  *testcluster.Cluster
+	record   *check.Recorder
+	gateways []*testcluster.Gateway
+	earlier  string // the program of a mixed run's earlier release
 }
 
 // NewRecorder returns a recorder on the time of day, as it was when it was made.
@@ -74,7 +75,7 @@ func Run(ctx context.Context, options Options) (_ []check.Event, err error) {
 	}
 	r := &run{Options: options, record: NewRecorder("run", 0)}
 	r.Cluster.Wired, r.Cluster.WatchTrims = true, true
-	if r.Mixed {
+	if r.Mixed != "" {
 		if err := r.mix(); err != nil {
 			return nil, err
 		}
@@ -84,7 +85,7 @@ func Run(ctx context.Context, options Options) (_ []check.Event, err error) {
 	}
 	defer func() { err = errors.Join(err, r.cluster.Close(), os.RemoveAll(r.images())) }()
 	r.Workload.Addrs, r.Workload.Messages = r.cluster.Addrs(), true
-	r.Workload.Crossings = !r.Mixed // which stays at format level 3
+	r.Workload.Crossings = r.Cluster.Level != format.Level3
 	r.record.Watch(r.Workload.Addrs...)
 	if err := r.startGateways(ctx); err != nil {
 		return nil, err

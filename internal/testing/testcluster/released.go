@@ -5,23 +5,31 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"sync"
+
+	"example.com/baton/internal/format"
 )
 
-// The last release, with which this one can share a cluster.
-const (
-	LastRelease       = "v0.3.0"
-	lastReleaseCommit = "1b2439f8cfaaf6fc1805ce48b2fd3bf01cc3fee5"
+// A Release is an earlier one, with which this one can share a cluster.
+type Release struct {
+	Name   string
+	Level  format.Level // the latest that it knows
+	commit string
+}
+
+// The releases from which a running cluster can be upgraded.
+var (
+	OldestRelease = Release{"v0.3.0", format.Level3, "1b2439f8cfaaf6fc1805ce48b2fd3bf01cc3fee5"}
+	LastRelease   = Release{"v0.4.0", format.Level4, "5083841048cc2424ecd2d463369e0c58d4b97f25"}
+	Releases      = []Release{OldestRelease, LastRelease}
 )
 
-// BuildLastRelease builds that release from the git history into the module's bin folder, unless it is there, and
-// returns its path.
-var BuildLastRelease = sync.OnceValues(func() (string, error) {
+// Build builds the release from the git history into the module's bin folder, unless it is there, and returns its path.
+func (r Release) Build() (string, error) {
 	root, err := moduleRoot()
 	if err != nil {
 		return "", err
 	}
-	path := filepath.Join(root, "bin", "baton-"+LastRelease)
+	path := filepath.Join(root, "bin", "baton-"+r.Name)
 	if _, err := os.Stat(path); err == nil {
 		return path, nil
 	}
@@ -30,17 +38,17 @@ var BuildLastRelease = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	defer os.RemoveAll(source)
-	archive, aside := filepath.Join(source, "source.tar"), fmt.Sprintf("%s-%d", path, os.Getpid())
+	archive, aside := filepath.Join(source, "source.tar"), filepath.Join(root, "bin", filepath.Base(source))
 	for _, args := range [][]string{
-		{"git", "-C", root, "archive", "--output", archive, lastReleaseCommit},
+		{"git", "-C", root, "archive", "--output", archive, r.commit},
 		{"tar", "-xf", archive},
-		{"go", "build", "-buildvcs=false", "-trimpath", "-ldflags=-X main.release=" + LastRelease, "-o", aside, "./cmd/baton"},
+		{"go", "build", "-buildvcs=false", "-trimpath", "-ldflags=-X main.release=" + r.Name, "-o", aside, "./cmd/baton"},
 	} {
 		cmd := exec.Command(args[0], args[1:]...)
 		cmd.Dir = source
 		if out, err := cmd.CombinedOutput(); err != nil {
-			return "", fmt.Errorf("build baton %s from the git history: %w\n%s", LastRelease, err, out)
+			return "", fmt.Errorf("build baton %s from the git history: %w\n%s", r.Name, err, out)
 		}
 	}
 	return path, os.Rename(aside, path)
-})
+}
