@@ -97,6 +97,8 @@ func (c *client) judge(st *step) verdict {
 func (c *client) mustWait(st *step) bool {
 	spec := st.spec
 	switch {
+	case c.watching != nil: // a read of another partition could pass it, and miss a change that the watch misses too
+		return c.waitFor(c.watching)
 	case spec.Scope != command.Keyed && c.compiles(st):
 		return true
 	case c.multi.Open() && spec.Scope != command.Session:

@@ -40,8 +40,10 @@ type replies struct {
 	worked         time.Duration // how long its commands have taken to run, in all (deadline.go)
 	// blocker is a request that must be done before the next command starts.
 	blocker *request
-	held    held
-	hot     hotSpot
+	// watching is a WATCH that is not done. Nothing starts behind it.
+	watching *request
+	held     held
+	hot      hotSpot
 	publisher
 	// batchEnded says that the output has the last reply to some commands that came together.
 	batchEnded bool
@@ -68,6 +70,9 @@ func (c *client) await(r *request) {
 		c.pops++
 	}
 	r.worked = c.worked
+	if r.verb == once.Watch {
+		c.watching = r
+	}
 	if c.reads == 0 {
 		c.readsOn = partitionFilter{}
 	}
@@ -166,11 +171,14 @@ func (c *client) answer(r *request, reply []byte) {
 	}
 	if r.watches != nil {
 		r.settleWatches()
-	} else if c.multi.Watching() && !r.writes() && !bytes.HasPrefix(reply, []byte("-")) {
+	} else if c.multi.Watching() && !bytes.HasPrefix(reply, []byte("-")) {
 		c.multi.NoteRead()
 	}
 	if c.lastMailer == r {
 		c.lastMailer = nil
+	}
+	if c.watching == r {
+		c.watching = nil
 	}
 	if c.blocker == r {
 		c.blocker = nil

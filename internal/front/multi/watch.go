@@ -72,7 +72,7 @@ func (b *Builder[W]) BreakWatches() {
 	}
 }
 
-// NoteRead is called for each read that is answered with a value.
+// NoteRead is called for each command on keys that succeeds. A write counts, since its reply can tell a value too.
 func (b *Builder[W]) NoteRead() {
 	for _, w := range b.watches {
 		w.State().relied = w.State().Ended

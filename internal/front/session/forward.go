@@ -47,7 +47,7 @@ func (s *session) forward(j *exec.Job, w *watch) (done bool) {
 	s.relay.Send(j, f, s.Op.Pop, s.Request.Now)
 	if s.Op.Pop != nil {
 		s.ContinueWith(s.awaitForwardedPop)
-	} else if slices.ContainsFunc(j.Steps, relay.Stays) {
+	} else if w != nil || slices.ContainsFunc(j.Steps, relay.Stays) { // nothing may run here before a watch is in place
 		s.ContinueWith(s.Settled)
 	}
 	start := len(s.Out.Buf)

@@ -75,9 +75,8 @@ func (s *session) noteJob(writes bool) {
 	s.pipeline.jobs++
 	if writes {
 		s.pipeline.writes++
-	} else {
-		s.multi.NoteRead()
 	}
+	s.multi.NoteRead()
 }
 
 // takeBack is for a job that was counted, and has had no effect after all.

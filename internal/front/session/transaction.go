@@ -42,12 +42,9 @@ func (w *watch) Release() {
 	w.here, w.relay = nil, nil
 }
 
-// confirm takes the outcome of the command. The relay's other watches outlast one that has failed.
+// confirm takes the outcome of the command. One that has failed keeps its relay, since the forwarder may remember it too.
 func (w *watch) confirm(ok bool) {
-	w.Confirmed = ok
-	if !ok {
-		w.Ended, w.relay = true, nil
-	}
+	w.Confirmed, w.Ended = ok, w.Ended || !ok
 }
 
 // reject answers a request that can neither run nor be queued.
