@@ -96,7 +96,11 @@ func (d *draft) fenceOff(choices []choice) (stopped bool) {
 	stopped = d.outwait()
 	for _, c := range choices {
 		if e := d.m.Entries[c.partition]; e.Epoch != 0 && !e.Fenced() {
-			d.Changes = append(d.Changes, partmap.Change{Partition: c.partition, Entry: e.Fence()})
+			fenced := e.Fence()
+			if slices.ContainsFunc(e.Set, d.m.Live) { // with damaged copies, to which it would fail over
+				fenced.Set = partmap.Placeholders(e.Set)
+			}
+			d.Changes = append(d.Changes, partmap.Change{Partition: c.partition, Entry: fenced})
 			d.forced[c.partition], stopped = true, false
 		}
 	}

@@ -80,10 +80,12 @@ func (d *draft) chooseCopies(keep []string) (choices []choice, awaited bool) {
 		p := record.PartitionID(i)
 		answers := cmp.Or(all[p], &noNews).answers
 		unused := e.Epoch == 0 && (len(answers) == 0 || !d.m.AwaitsRecovery())
-		if unused || slices.ContainsFunc(e.Set, d.m.Live) {
+		// A live member answers only if its copy is too damaged to serve.
+		mayServe := func(m partmap.Member) bool { return d.m.Live(m) && !answered(answers, m.Node) }
+		if unused || slices.ContainsFunc(e.Set, mayServe) {
 			continue
 		}
-		if _, waitless := d.recover(p, e, answers); waitless {
+		if _, waitless := d.recover(p, e, answers); waitless && !slices.ContainsFunc(e.Set, d.m.Live) {
 			continue
 		}
 		if slices.ContainsFunc(up, func(n *partmap.Node) bool { return e.Names(n.ID) && !answered(answers, n.ID) }) {

@@ -277,7 +277,14 @@ func TestRecoveryPolicy(t *testing.T) {
 		}), waits},
 		{"an empty disk does not count while a node is silent", oneAway(func(o *board) { o.answer(a, 1, 5); o.answer(b, 0, 0) }), waits},
 		{"nor does a damaged one", oneAway(func(o *board) { o.answer(a, 1, 5); o.answer(b, 1, 3).Damaged = true }), waits},
-		{"it counts once all have answered", all(func(o *board) { o.answer(a, 0, 0); o.answer(b, 1, 5); o.answer(c, 0, 0) }), "b'ac: recovery"},
+		{"a disk beside two empty ones may be old", all(func(o *board) { o.answer(a, 0, 0); o.answer(b, 1, 5); o.answer(c, 0, 0) }), waits},
+		{"an operator may restart a live set whose copies are all damaged", func(o *board) {
+			for _, id := range []partmap.NodeID{a, b, c} {
+				o.answer(id, 1, 5).Damaged = true
+			}
+			o.run(20 * time.Millisecond)
+			_ = o.operate(admin.Request{Op: admin.OpRecover})
+		}, "ab?c?: forced-recovery"},
 		{"empty disks alone never do", all(func(o *board) { o.answer(a, 0, 0); o.answer(b, 0, 0); o.answer(c, 0, 0) }), waits},
 		{"a live member beats any answer", func(o *board) {
 			o.restart(a, b)

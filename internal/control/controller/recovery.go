@@ -26,7 +26,8 @@ func ofMembers(e *partmap.Entry, answers []answer) []answer {
 //
 // Every member held every saved write, and at most one disk is bad, so the better of two answers has them all. A copy
 // that is known to be empty or damaged is certainly a bad disk. Its answer counts only once the whole set has answered,
-// and even then some answer must be sound, unless the partition is so new that it has nothing to lose.
+// and is the only such: after two bad disks, nothing says that the last is not an old one. Some answer must be sound too.
+// A partition that is so new that it has nothing to lose needs neither.
 func (d *draft) recover(p record.PartitionID, e *partmap.Entry, answers []answer) (partmap.Entry, bool) {
 	answers = ofMembers(e, answers)
 	sound, members := 0, len(slices.DeleteFunc(slices.Clone(e.Set), partmap.Member.IsPlaceholder))
@@ -35,7 +36,7 @@ func (d *draft) recover(p record.PartitionID, e *partmap.Entry, answers []answer
 			sound++
 		}
 	}
-	if members == 0 || sound < 2 && (len(answers) < members || sound == 0 && d.m.HasServed(p)) {
+	if members == 0 || sound < 2 && (len(answers) < members || (sound == 0 || members-sound > 1) && d.m.HasServed(p)) {
 		return partmap.Entry{}, false
 	}
 	// An old disk loses by its epochs, unless it is from a recovery that the map has forgotten.

@@ -72,7 +72,7 @@ func (c *Copy) apply() {
 	}
 	data.Release(c.log.Saved)
 	for c.applied < c.log.Saved {
-		e := c.log.Peek(c.applied+1, c.log.Saved, log.MaxChunkBytes)
+		e := c.log.Peek(c.applied+1, min(c.log.Saved, c.branchEnd(c.applied+1)), log.MaxChunkBytes)
 		if run, last := e.Run, e.Last; c.tooLong(len(run)) {
 			c.putAside(func() func() {
 				before := data.Bytes()
@@ -113,7 +113,7 @@ func (c *Copy) applyTail() bool {
 
 func (c *Copy) finishApplying(last record.Index, err error) {
 	if err != nil {
-		panic(c.broken("records %d to %d passed their checksums but cannot be applied: %v", c.applied+1, last, err))
+		c.noteMisfit(last, err)
 	}
 	c.setApplied(c.applied+1, last)
 }

@@ -123,3 +123,10 @@ func FirstMessageOnly(packet []byte) []byte {
 	rest, _ := new(Message).Cut(packet[packetHeaderBytes:])
 	return packet[:len(packet)-len(rest)]
 }
+
+// PlantKey gives the copy a key that its log knows nothing of.
+func (c *Copy) PlantKey(key string) {
+	tx := c.data.Begin(0, nil)
+	tx.SetString([]byte(key), []byte("v"), 0)
+	tx.Commit(c.applied)
+}

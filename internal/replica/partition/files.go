@@ -6,6 +6,7 @@ import (
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/storage/history"
+	"example.com/baton/internal/storage/record"
 )
 
 var errMissingSnapshot = fmt.Errorf("%w: the snapshot is missing", blockfile.ErrCorrupt)
@@ -13,6 +14,8 @@ var errMissingSnapshot = fmt.Errorf("%w: the snapshot is missing", blockfile.Err
 // upkeep is what a copy's role and keys have to do with its files. It ends when they are replaced.
 type upkeep struct {
 	snapshotting *Snapshotting
+	// misfit is the record after the last run that could not all be applied, or 0 (unfit.go).
+	misfit record.Index
 	// revoked says that the last refill lost its fresh snapshot.
 	revoked bool
 	// catchingUp says that the copy is being filled, and that no member needs its history.

@@ -76,7 +76,7 @@ func (c *Copy) StartFresh(epoch record.Epoch) *Fresh {
 // mayStartFresh refuses keys that have unsaved changes if only this refill can get those saved.
 func (c *Copy) mayStartFresh(epoch record.Epoch) bool {
 	l := c.leads(epoch)
-	return l != nil && l.full == admit.None && c.upkeep.snapshotting == nil &&
+	return l != nil && !c.unfit() && l.full == admit.None && c.upkeep.snapshotting == nil &&
 		(c.applied <= c.log.Saved || l.phase == resuming || c.serving())
 }
 

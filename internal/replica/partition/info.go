@@ -12,6 +12,8 @@ func (c *Copy) problem(m *partmap.Map) string {
 	switch f := c.awaited(); {
 	case c.serving():
 		return ""
+	case c.unfit():
+		return "a record does not fit the active's keys: if no other copy takes over, run baton recover"
 	case l.phase == leaseLost:
 		return "the active has lost its lease"
 	case l.phase == handingOver:

@@ -97,7 +97,7 @@ func (c *Copy) fromActive(in *Inlet, m *Message, now host.Instant) *Intake {
 // start cuts the log to the part that agrees with the active's, whose records the copy takes from now on.
 func (f *Intake) start(keep record.Index) {
 	f.copy.cut(keep)
-	f.state = live
+	f.state, f.copy.keepsLogIn = live, f.epoch
 	f.tellHistory()
 	f.tellBacklog()
 	f.inlet.awaitFrame(f.copy.log.LastFrame())
@@ -191,6 +191,9 @@ func (f *Intake) pull(out []byte) []byte {
 		return out
 	case f.state == unopened:
 		m.Kind, m.Index, m.Saved, m.Body = Position, l.Last.Index, l.Saved, appendBranches(nil, c.recentBranches())
+		if f.wantsRefill() {
+			m.Body = nil // with no branches, none of its saved records agrees with the active's
+		}
 		f.state, c.toldPosition = asked, f.epoch
 	case f.hasHistory() != f.toldHistory:
 		if m.Kind, f.toldHistory = History, !f.toldHistory; f.toldHistory {

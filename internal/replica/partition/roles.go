@@ -189,11 +189,11 @@ func (c *Copy) sealAt(epoch record.Epoch, now host.Instant) {
 
 // takesCommands reports whether commands may run.
 func (c *Copy) takesCommands() bool {
-	return c.lead != nil && (c.lead.phase == serving || c.lead.phase == resuming)
+	return c.lead != nil && (c.lead.phase == serving || c.lead.phase == resuming) && !c.unfit()
 }
 
 // serving reports whether streams may open too.
-func (c *Copy) serving() bool { return c.lead != nil && c.lead.phase == serving }
+func (c *Copy) serving() bool { return c.lead != nil && c.lead.phase == serving && !c.unfit() }
 
 // opened reports whether the epoch's branch record is saved.
 func (l *lead) opened() bool { return l.phase > resuming }

@@ -91,8 +91,8 @@ func (c *Copy) StartSnapshot() (*Snapshotting, error) {
 		return nil, ErrBusy
 	}
 	defer ticket.unlock(false)
-	if c.applied > c.log.Saved && !c.serving() {
-		return nil, ErrSpoiled // its tail may never be saved
+	if c.unfit() || c.applied > c.log.Saved && !c.serving() {
+		return nil, ErrSpoiled // its keys may be wrong, or its tail never be saved
 	}
 	s := c.startSnapshot(ticket)
 	changed, mayBeLayer := c.data.TakeChanged(), c.files.StartSnapshot()
@@ -203,7 +203,7 @@ type Swap struct {
 
 func (c *Copy) newSwap(base history.Base, allowed func() bool) *Swap {
 	c.lock()
-	base.Generation, base.Damaged = c.files.Base.Generation+1, c.files.Damaged && base.Index > 0
+	base.Generation, base.Damaged = c.files.Base.Generation+1, (c.files.Damaged || c.unfit()) && base.Index > 0
 	c.unlock()
 	return &Swap{copy: c, Base: base, Keys: c.newStore(), allowed: allowed}
 }
@@ -272,7 +272,7 @@ func (s *Swap) Finish() {
 	c.lock()
 	defer c.unlock()
 	c.replace(&s.Base, s.Keys)
-	s.Keys = nil
+	s.Keys, c.keepsLogIn = nil, c.seal
 	c.endSwap()
 }
 

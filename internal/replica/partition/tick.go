@@ -136,6 +136,7 @@ func (c *Copy) tick(t *Tick, d *Duties) (held bool) {
 	c.listPosted()
 	d.Reclaim = d.Reclaim || c.hasGarbage()
 	c.answerRecovery(t, d)
+	c.tickUnfit(t, d)
 	c.tickVetting(t, d)
 	if c.void() && c.follow == nil && c.keysOwner != swap {
 		c.removeIfVetted(t, d)
@@ -179,7 +180,7 @@ func (c *Copy) answerRecovery(t *Tick, d *Duties) {
 }
 
 func (c *Copy) answer(epoch record.Epoch) partmap.Answer {
-	a := partmap.Answer{Partition: c.id, Epoch: epoch, Branch: c.log.Branch.ID, Point: c.log.Last, Damaged: c.files.Damaged}
+	a := partmap.Answer{Partition: c.id, Epoch: epoch, Branch: c.log.Branch.ID, Point: c.log.Last, Damaged: c.files.Damaged || c.unfit()}
 	_, savedMs := c.log.At(c.log.Saved) // an active that wakes after it was given up can still log, but not save
 	for _, b := range c.log.Branches {
 		if b.LossMs != 0 {

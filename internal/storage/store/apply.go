@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -48,8 +49,9 @@ func (s *Store) replay(changes []byte, final bool) error {
 }
 
 // ApplyRun applies the changes of a run of records. It works in groups, and first asks for all
-// the memory that a group's lookups will need, so that their cache misses overlap.
-func (s *Store) ApplyRun(run record.Run) error {
+// the memory that a group's lookups will need, so that their cache misses overlap. It goes on after a
+// record that fails, and returns the first error.
+func (s *Store) ApplyRun(run record.Run) (err error) {
 	const groupRecords, groupBytes = 16, 8 << 10
 	for len(run) > 0 {
 		prefetch.Read(&run[0], min(len(run), groupBytes))
@@ -70,14 +72,11 @@ func (s *Store) ApplyRun(run record.Run) error {
 		}
 		for i, body := range bodies[:n] {
 			s.coming = keys[i]
-			err := s.Apply(body)
+			err = cmp.Or(err, s.Apply(body))
 			s.coming = hashedKey{}
-			if err != nil {
-				return err
-			}
 		}
 	}
-	return nil
+	return err
 }
 
 // prefetchSlots asks for the slots among which the first change's key most likely is.

@@ -1,0 +1,57 @@
+package partition_test
+
+import (
+	"testing"
+
+	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/replica/admit"
+	"example.com/baton/internal/replica/partition"
+)
+
+// startWithMisfit saves a record that fits only the keys in a's memory, and some writes after it.
+func startWithMisfit(t *testing.T) (k *cluster, a, b, c *node) {
+	k, a, b, c, _ = start(t, 3)
+	a.PlantKey("planted")
+	var txn partition.Txn
+	want(k, "the write", a.Begin(&txn, 0, admit.Change, a.request(new(bell))).Outcome, partition.Go)
+	want(k, "its change", txn.Tx.SetDeadline([]byte("planted"), 2*nowMs), true)
+	want(k, "its commit", txn.Commit(false, new(partition.Gate)), nil)
+	for range 3 {
+		k.save(a, b, c)
+	}
+	return k, a, b, c
+}
+
+func TestACopyThatCannotApplyARecordStartsAndIsRefilled(t *testing.T) {
+	k, a, b, c := startWithMisfit(t)
+	value := a.read().value
+	want(k, "the active's snapshot", a.keeper.Snapshot(a.Copy), nil)
+	c.restart()
+	want(k, "whether it is damaged", c.AnswerAsUnused().Damaged, true)
+	k.epoch(partmap.Shrink, set(a, b), c)
+	k.settle(a, b, c)
+
+	k.epoch(partmap.Failover, set(b, c))
+	k.settle(b, c)
+	want(k, "a read on the replica that met the record", b.read().verdict.Outcome, partition.Down)
+	k.epoch(partmap.Failover, set(c, b))
+	k.settle(b, c)
+	want(k, "a read on the refilled copy", c.read().value, value)
+}
+
+func TestAForcedRecoveryAcceptsALogThatNoCopyCanApply(t *testing.T) {
+	k, a, b, c := startWithMisfit(t)
+	value := a.read().value
+	for _, n := range set(a, b, c, a) {
+		n.restart()
+		want(k, "whether "+n.name+" is damaged", n.AnswerAsUnused().Damaged, true)
+		want(k, "its snapshot", n.keeper.Snapshot(n.Copy), partition.ErrSpoiled)
+	}
+	k.epoch(partmap.ForcedRecovery, set(a, b, c))
+	k.wait(10 * outwait)
+	k.settle(a, b, c)
+	want(k, "the last write", a.read().value, value)
+	k.save(a, b, c)
+	b.restart()
+	want(k, "whether a replica is still damaged", b.AnswerAsUnused().Damaged, false)
+}
