@@ -5,6 +5,7 @@
 // and their clients. Votes runs only the Raft group, which makes it cheap enough to search restarts during elections densely.
 // Membership does the same for bad disks during changes of voters. Recovery takes the maps of too many voters, and
 // has an operator force votes and partitions. Leases cuts off actives that hold leases, under busy clients.
+// Refills stalls disks while spares are filled.
 //
 // A seed replays exactly in the same kind of build. Only builds that check locks preempt
 // threads between blocking calls, so search with -tags invariants.
@@ -37,6 +38,7 @@ const (
 	Queues       Family = "queues"
 	Databases    Family = "databases"
 	Leases       Family = "leases"
+	Refills      Family = "refills"
 	Recovery     Family = "recovery"
 	Votes        Family = "votes"
 	Membership   Family = "membership"
@@ -77,6 +79,8 @@ func Run(family Family, seed uint64, trace io.Writer) Result {
 		err = runCluster(r, s, (*cluster).weatherStorm)
 	case Leases:
 		err = runCluster(r, newShape(r).withLevel(seed).forLeases(r), (*cluster).weatherStorm)
+	case Refills:
+		err = runCluster(r, newShape(r).forRefills(r), (*cluster).weatherStorm)
 	case Recovery:
 		err = runCluster(r, newShape(r).withLevel(seed).forRecovery(r), (*cluster).surviveDisasters)
 	case Votes:
@@ -84,7 +88,7 @@ func Run(family Family, seed uint64, trace io.Writer) Result {
 	case Membership:
 		err = runMembership(r)
 	default:
-		return Result{Err: fmt.Errorf("there is no family %q: choose %s, %s, %s, %s, %s, %s, %s, %s, %s or %s", family, Cluster, Gateway, Transactions, Queues, Messages, Databases, Leases, Recovery, Votes, Membership)}
+		return Result{Err: fmt.Errorf("there is no family %q: choose %s, %s, %s, %s, %s, %s, %s, %s, %s, %s or %s", family, Cluster, Gateway, Transactions, Queues, Messages, Databases, Leases, Refills, Recovery, Votes, Membership)}
 	}
 	r.counts["simulated seconds"] = int(r.world.Now().Seconds())
 	r.counts["events"] = int(r.world.Events())
