@@ -80,9 +80,7 @@ func (d *draft) chooseCopies(keep []string) (choices []choice, awaited bool) {
 		p := record.PartitionID(i)
 		answers := cmp.Or(all[p], &noNews).answers
 		unused := e.Epoch == 0 && (len(answers) == 0 || !d.m.AwaitsRecovery())
-		// A live member answers only if its copy is too damaged to serve.
-		mayServe := func(m partmap.Member) bool { return d.m.Live(m) && !answered(answers, m.Node) }
-		if unused || slices.ContainsFunc(e.Set, mayServe) {
+		if unused || d.mayServe(e, answers) {
 			continue
 		}
 		if _, waitless := d.recover(p, e, answers); waitless && !slices.ContainsFunc(e.Set, d.m.Live) {
@@ -181,6 +179,11 @@ func (d *draft) giveUpUnused() {
 			d.changeDatabase(database, func(is *partmap.Database) { is.GivenUp = d.m.LineEpoch })
 		}
 	}
+}
+
+// mayServe reports whether a member is live and fit. A live one answers only if its copy is too damaged to serve.
+func (d *draft) mayServe(e *partmap.Entry, answers []answer) bool {
+	return slices.ContainsFunc(e.Set, func(m partmap.Member) bool { return d.m.Live(m) && !answered(answers, m.Node) })
 }
 
 func answered(answers []answer, id partmap.NodeID) bool {

@@ -60,5 +60,10 @@ func (d *draft) gatherNews() map[record.PartitionID]*news {
 			to.awaited[n.ID] = append(to.awaited[n.ID], source.Node)
 		}
 	}
+	for p, n := range all {
+		if !d.mayServe(d.m.Entries[p], n.answers) { // each member says that it is stalled, and none would do better
+			n.stalled = 0
+		}
+	}
 	return all
 }

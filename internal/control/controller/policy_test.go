@@ -278,6 +278,12 @@ func TestRecoveryPolicy(t *testing.T) {
 		{"an empty disk does not count while a node is silent", oneAway(func(o *board) { o.answer(a, 1, 5); o.answer(b, 0, 0) }), waits},
 		{"nor does a damaged one", oneAway(func(o *board) { o.answer(a, 1, 5); o.answer(b, 1, 3).Damaged = true }), waits},
 		{"a disk beside two empty ones may be old", all(func(o *board) { o.answer(a, 0, 0); o.answer(b, 1, 5); o.answer(c, 0, 0) }), waits},
+		{"a live set whose copies are all damaged keeps its roles", func(o *board) {
+			for _, id := range []partmap.NodeID{a, b, c} {
+				o.answer(id, 1, 5).Damaged = true
+			}
+			o.reports[a].Stalls = []partmap.Stall{{Epoch: 1, Node: a}}
+		}, waits},
 		{"an operator may restart a live set whose copies are all damaged", func(o *board) {
 			for _, id := range []partmap.NodeID{a, b, c} {
 				o.answer(id, 1, 5).Damaged = true

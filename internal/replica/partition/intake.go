@@ -129,8 +129,12 @@ func (c *Copy) startIntake(in *Inlet, epoch record.Epoch, now host.Instant) *Int
 	return c.follow
 }
 
-// mayAnswer reports whether the copy may say yet where its log stands, which lets the active cut it.
-func (f *Intake) mayAnswer() bool { return f.copy.keysOwner != swap && f.copy.mayFollow(f.epoch) }
+// mayAnswer reports whether the copy may say yet where its log stands, which lets the active cut it. An unfit one
+// waits for the epoch's map, which tells it whether it may ask for a refill.
+func (f *Intake) mayAnswer() bool {
+	c := f.copy
+	return c.keysOwner != swap && c.mayFollow(f.epoch) && (!c.unfit() || c.entry.Epoch == f.epoch)
+}
 
 // recentBranches leaves out those before the saved point. They could only lead to a refill, as finding none does.
 func (c *Copy) recentBranches() record.FailoverLog {

@@ -137,6 +137,9 @@ func (c *Copy) SetEntry(e *partmap.Entry, outlets Outlets, now host.Instant) {
 	if c.follow != nil || c.lead == nil && !e.Holds(c.env.Self.Node) {
 		c.resettle()
 	}
+	if f := c.follow; f != nil && f.state == unopened { // see mayAnswer
+		f.list()
+	}
 	c.wakeAll()
 }
 

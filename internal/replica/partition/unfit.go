@@ -59,5 +59,5 @@ func (c *Copy) tickUnfit(t *Tick, d *Duties) {
 // active's snapshot may be from before the record.
 func (f *Intake) wantsRefill() bool {
 	c := f.copy
-	return c.unfit() && c.entry.Epoch == f.epoch && !slices.Contains(c.entry.Set, c.env.Self) && c.keepsLogIn != f.epoch
+	return c.unfit() && !slices.Contains(c.entry.Set, c.env.Self) && c.keepsLogIn != f.epoch
 }

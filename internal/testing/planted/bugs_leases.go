@@ -91,7 +91,7 @@ var _ = area([]bug{
 		name: "serves-after-handing-over", test: "replica/partition.TestActiveThatHandedBackServesOnlyUnderALaterEpoch",
 		symptom: "P6", odds: rare,
 		edits: []edit{
-			{"replica/partition/roles.go", "c.lead.phase == serving }", "(c.lead.phase == serving || c.lead.phase == handingOver) }"},
+			{"replica/partition/roles.go", "c.lead.phase == serving &&", "(c.lead.phase == serving || c.lead.phase == handingOver) &&"},
 			{"replica/partition/txn.go", "|| t.lead.phase == handingOver", ""},
 		},
 	},
