@@ -25,7 +25,7 @@ One partition, the home, borrows the others' keys, and its one record is the dec
 | Run the job, split its changes, undo it all, and redo the home's | Lent values are guests in the home's store, and are deleted unlogged before the commit | The hot key's changes are made once. |
 | A loan's record expires the keys that are due | It has no changes. Expiries go to the home and come back with the return. | The keys at a return are exactly those at the loan, and a stream sees one part. |
 | Send a lost request for a loan again | Begin a new attempt | A lender never has to recognise a repeat. |
-| Sweeps wait for loans | Only a flush does | `SCAN` and `DBSIZE` are not of one moment anyway. |
+| Sweeps wait for loans | A flush does, and [a scan's first page](bugs/sweeps-passed-loans.md) in each partition | `DBSIZE` and later pages are not of one moment anyway. |
 | A lender that is hot asks to be the home | Only one with large values does, and only if the home's are smaller | The [gateway counts](transactions-at-the-gateway.md) slots, which wastes no attempt. |
 | Rewrite `LMOVE` and `SMOVE` as a removal and an addition | The lender tries the removal, and the home runs the real command on a stand-in of one element | Their errors and replies are written once. |
 | The courier carries the messages | Each worker has its own connections | The courier is one thread, and its queues are ordered: a request that waits for a loan would block the return that ends it. |
@@ -46,7 +46,7 @@ Now such a request waits, and is handed back to its gateway once it has held up 
 ## Deadlines
 
 The home's clock can be 250 ms from a lender's just after a failover. Passing deadlines as they are could end a life that much early. Passing them as lifetimes would make `PEXPIRETIME` differ from what `PEXPIREAT` was given, in every transaction.
-So they move only by what the clocks surely differ: the lender's time at the loan should lie between the home's times at the attempt's start and at its commit, and the shift is how far outside that it is. While clocks are in step, that is 0.
+So they move only by what the clocks surely differ: the lender's time at the loan should lie between the home's times at the attempt's start and at the grant's arrival, and the shift is how far outside that it is. While clocks are in step, that is 0. [Times of day](bugs/times-of-day-moved-across-partitions.md) are given and read without it.
 
 ## Two hot keys
 

@@ -6,7 +6,7 @@
 //
 //  1. Lend. The home's active begins an attempt, in memory only, and asks each lender. A lender logs a loan, which locks
 //     its keys, and answers once that is saved. Commands on its keys alone are tried there: run and undone, so that only
-//     their replies and changes travel. Otherwise it sends the values.
+//     their replies and changes travel. It sends the values of the keys that other commands need.
 //  2. Commit. With every answer, the home runs the job. One record has its own changes, the reply, and a debt: the
 //     lenders' changes.
 //  3. Return. Once that is saved, each lender is sent its share, and logs it in the record that ends the loan.
@@ -20,7 +20,7 @@
 // A transaction that holds loans may wait only for a younger one. If it meets an older one, it gives its loans back, and
 // waits with none. It keeps its age, so it gets through in the end.
 //
-//	home.go            steps 1 and 2 at the home, with plan.go and decision.go
+//	home.go            steps 1 and 2 at the home, with plan.go, pieces.go and decision.go
 //	lender.go          steps 1 and 3 at a lender, and the home's answer to its question
 //	clerk.go           steps 3 and 4 at the home, and those questions
 //	message.go         what nodes say to each other; calls.go and wire.go carry it

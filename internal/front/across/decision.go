@@ -24,16 +24,25 @@ type decision struct {
 	hasChanged bool
 }
 
-// withReplies returns a job's steps, with the replies of those that the lenders have tried.
-func (a *attempt) withReplies(steps []exec.Step) []exec.Step {
-	steps = slices.Clone(steps)
-	for _, b := range a.loans {
+// withReplies returns the plan's steps, with the replies of those that the lenders have tried.
+func (d *decision) withReplies(call *command.Call) []exec.Step {
+	steps := slices.Clone(d.steps)
+	for i := range d.attempt.loans {
+		b := &d.attempt.loans[i]
+		trial := b.trial(call.Tx.Now())
 		_, replies, _ := resp.CutElement(b.text)
-		for _, i := range b.steps {
-			steps[i].Tried, replies, _ = resp.CutReply(replies)
+		for _, place := range b.steps {
+			st := &steps[place]
+			st.Tried, replies, _ = resp.CutReply(replies)
+			st.Tried = trial.Reply(call, st.Spec, st.Args, st.Tried)
 		}
 	}
 	return steps
+}
+
+// trial is given the home's time at the commit.
+func (b *borrowing) trial(nowMs int64) command.Trial {
+	return command.Trial{TriedMs: b.timeMs, EffectMs: nowMs + b.aheadMs, Lifetimes: b.lifetimes}
 }
 
 func (d *decision) Class() admit.Class { return max(d.home.class, admit.Delete) }
@@ -59,6 +68,10 @@ func (d *decision) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 		return d.await(t, desk, o), false
 	default:
 		d.hasChanged = !unchanged(t, d.home.watches)
+		for i := 0; a != nil && i < len(a.loans); i++ {
+			b := &a.loans[i]
+			b.aheadMs = a.aheadMs(b, t.Tx.Now()-d.Request.Now.Sub(b.cameAt).Milliseconds())
+		}
 		return v, true
 	}
 	d.again = true
@@ -77,14 +90,14 @@ func (d *decision) await(t *partition.Txn, desk *ledger.Desk, o ledger.Obstacle)
 
 // outweighs reports whether more would have to travel if the bulky lender were the home.
 func (d *decision) outweighs(tx *store.Tx) bool {
-	if !d.home.byValue || removalOf(&d.req.Job) != nil && !d.home.hasDestination(d.req.Job.Steps[0]) {
+	if !d.home.byValue() || removalOf(&d.req.Job) != nil && !d.home.hasDestination(d.req.Job.Steps[0]) {
 		return false
 	}
-	_, bytes := measure(tx, d.home.keys, true)
+	_, bytes := measure(tx, d.home.travelling, true)
 	return bytes >= d.veto.bytes
 }
 
-func (d *decision) Run(call *command.Call, t *partition.Txn, quick bool, steps func() error) error {
+func (d *decision) Run(call *command.Call, t *partition.Txn, quick bool, run func([]exec.Step) error) error {
 	t.Span(slotsOf(d.home.locked()))
 	switch {
 	case d.hasChanged, d.veto != nil && d.veto.ruling == changed:
@@ -97,25 +110,30 @@ func (d *decision) Run(call *command.Call, t *partition.Txn, quick bool, steps f
 		return errors.New(string(d.veto.text))
 	}
 	if d.attempt == nil {
-		return steps()
+		return run(d.steps)
 	}
 	if quick && d.attempt.bytes > quickBytes {
 		return command.ErrOverBudget
 	}
-	return d.runWithLoans(t, steps)
+	start := len(call.Out.Buf)
+	err := d.runWithLoans(t, func() error { return run(d.withReplies(call)) })
+	if err == nil {
+		d.joinReplies(call.Out, start, &d.req.Job)
+	}
+	return err
 }
 
 // runWithLoans runs the steps with the lenders' values as guests, and makes a debt of what they do to those.
 func (d *decision) runWithLoans(t *partition.Txn, steps func() error) (err error) {
 	a, tx := d.attempt, t.Tx
-	var guests store.Guests
+	guests := store.Guests{AheadMs: make([]int64, len(a.loans))}
 	room := int64(math.MaxInt64)
 	for i := range a.loans {
 		b := &a.loans[i]
-		if !b.byValue && !b.standsIn {
+		if !b.byValue() && !b.standsIn {
 			continue
 		}
-		room = min(room, b.room)
+		room, guests.AheadMs[i] = min(room, b.room), b.aheadMs
 		for _, key := range b.keys {
 			guests.Add(key, i)
 		}
@@ -127,7 +145,7 @@ func (d *decision) runWithLoans(t *partition.Txn, steps func() error) (err error
 			values = standIn(d.req.Job.Steps[0], b.text)
 		}
 		if err == nil {
-			err = tx.Host(&guests, record.ShiftDeadlines(values, -a.aheadMs(b, tx.Now()), tx.Now()+1))
+			err = tx.Host(&guests, record.ShiftDeadlines(values, -b.aheadMs, tx.Now()+1))
 		}
 	}
 	hosted := tx.Growth()
@@ -147,12 +165,13 @@ func (d *decision) runWithLoans(t *partition.Txn, steps func() error) (err error
 	debt, bytes := record.Debt{Attempt: a.Attempt, Shares: make([]record.Share, len(a.loans))}, 0
 	for i := range a.loans {
 		b := &a.loans[i]
-		changes := b.changes
+		trial := b.trial(tx.Now())
+		changes := trial.Changes(b.changes)
 		switch moved := len(made[i]) > 0; {
 		case b.standsIn && !moved:
 			changes = nil
 		case moved && !b.standsIn:
-			changes = append(slices.Clip(changes), record.ShiftDeadlines(made[i], a.aheadMs(b, tx.Now()), 1)...)
+			changes = append(slices.Clip(changes), record.ShiftDeadlines(made[i], b.aheadMs, 1)...)
 		}
 		debt.Shares[i] = record.Share{Lender: b.partition, Recovery: b.recovery, Epoch: b.loan.Epoch, Loan: b.loan.Index, Changes: changes}
 		bytes += len(changes)
@@ -164,8 +183,8 @@ func (d *decision) runWithLoans(t *partition.Txn, steps func() error) (err error
 	return nil
 }
 
-// aheadMs is how far a lender's time is surely ahead of the home's, which is now nowMs, or if negative behind it. A
-// deadline moves by that much when it crosses, so that no key's life is cut short. While clocks are in step, it is 0.
+// aheadMs is how far a lender's time is surely ahead of the home's, or if negative behind it. The grant came at nowMs.
+// A deadline moves by that much when it crosses, so that no key's life is cut short. While clocks are in step, it is 0.
 func (a *attempt) aheadMs(b *borrowing, nowMs int64) int64 {
 	least, most := b.timeMs-nowMs-1, b.timeMs-a.beganMs+1
 	return min(max(least, 0), most)

@@ -59,6 +59,8 @@ type borrowing struct {
 	backFor       string       // why the lender has handed the petition back, if it has
 	sentIn        record.Epoch // the lender's, by this node's map
 	grant
+	cameAt  host.Instant
+	aheadMs int64 // of its time, once the job runs
 }
 
 // Run takes a transaction at its home.
@@ -187,6 +189,7 @@ func (t *transaction) ask(b *borrowing, alone bool) {
 		} else if status != once.Done || !b.decode(bytes.Clone(answer)) {
 			b.grant, b.failed = grant{}, true
 		}
+		b.cameAt = t.office.env.Host.Now()
 		if a.bytes += len(answer); a.ended {
 			t.office.giveBack(a.Attempt, b)
 		} else {
@@ -243,9 +246,6 @@ func (t *transaction) tryAgain(first *share) (done bool) {
 func (t *transaction) decide(d *decision) (done bool) {
 	j := t.req.Job
 	j.Part, j.Declared, t.Status = d, t.declared, once.Done
-	if t.attempt != nil && d.veto == nil {
-		j.Steps = t.attempt.withReplies(j.Steps)
-	}
 	due := host.Never
 	if t.attempt != nil { // others wait for its keys meanwhile
 		due = t.deadline()

@@ -150,11 +150,9 @@ func unchanged(t *partition.Txn, watches []Watch) bool {
 
 // Run leaves t with no changes, and with the loan as its tie. Even the expiry of a key that is due comes back with the
 // return, so the keys are then just as they were here.
-func (l *lending) Run(call *command.Call, t *partition.Txn, quick bool, steps func() error) error {
+func (l *lending) Run(call *command.Call, t *partition.Txn, quick bool, run func([]exec.Step) error) error {
 	g, start := grant{ruling: lent, recovery: l.grant.recovery, timeMs: t.Tx.Now(), full: t.Full, room: t.Tx.Room()}, len(call.Out.Buf)
-	if l.byValue {
-		g.slot, g.bytes = measure(t.Tx, l.keys, quick)
-	}
+	g.slot, g.bytes = measure(t.Tx, l.travelling, quick)
 	switch {
 	case t.Tx.LeftDue() != nil:
 		return command.ErrLeftDue
@@ -168,11 +166,13 @@ func (l *lending) Run(call *command.Call, t *partition.Txn, quick bool, steps fu
 	case !call.Out.Room.Reserve(2 * g.bytes):
 		return nil // and the job is undone, to wait for memory
 	}
-	if err := steps(); err != nil {
+	call.Lifetimes = &g.lifetimes
+	err := run(l.tried)
+	if call.Lifetimes = nil; err != nil {
 		return err
 	}
-	for i := 0; l.byValue && i < len(l.keys); i++ {
-		g.values = t.Tx.AppendValue(g.values, l.keys[i])
+	for _, key := range l.travelling {
+		g.values = t.Tx.AppendValue(g.values, key)
 	}
 	if len(g.values)+t.Tx.LoggedBytes()+len(call.Out.Buf)-start > maxBytes {
 		return errTooLarge
@@ -247,7 +247,7 @@ func (k *taking) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 }
 
 // Run logs nothing if the loan is over. The answer then waits for the whole log, which has the record that ended it.
-func (k *taking) Run(_ *command.Call, t *partition.Txn, quick bool, _ func() error) error {
+func (k *taking) Run(_ *command.Call, t *partition.Txn, quick bool, _ func([]exec.Step) error) error {
 	if t.Span(nil); !k.open {
 		return nil
 	}

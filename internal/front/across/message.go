@@ -1,6 +1,8 @@
 package across
 
 import (
+	"slices"
+
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/replica/admit"
@@ -41,8 +43,25 @@ type claim struct {
 	keys    [][]byte // that its commands use; each once
 	watches []Watch
 	class   admit.Class
-	byValue bool
-	tried   []exec.Step // its commands, unless it lends by value
+	tried   []exec.Step // the commands that run there
+	// travelling is the keys that none of those uses, whose values the home needs.
+	travelling [][]byte
+}
+
+func (c *claim) byValue() bool { return len(c.travelling) > 0 }
+
+// untried returns the keys that no tried command uses.
+func (c *claim) untried() [][]byte {
+	if len(c.tried) == 0 {
+		return c.keys
+	}
+	used := map[string]bool{}
+	for _, st := range c.tried {
+		for key := range st.Spec.Keys(st.Args) {
+			used[string(key)] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(c.keys), func(key []byte) bool { return used[string(key)] })
 }
 
 func number(yes bool) uint64 {
@@ -69,7 +88,7 @@ func readList(f *record.Fields) (list [][]byte) {
 
 func (p *petition) encode() []byte {
 	b := p.attempt.Append(append(make([]byte, 0, 256), byte(lend)))
-	b = record.AppendNumbers(b, p.age, number(p.alone), number(p.mayRehome), uint64(p.proto), uint64(p.class), number(p.byValue))
+	b = record.AppendNumbers(b, p.age, number(p.alone), number(p.mayRehome), uint64(p.proto), uint64(p.class), number(p.byValue()))
 	b = record.AppendNumbers(appendList(b, p.keys), uint64(len(p.watches)))
 	for _, w := range p.watches {
 		b = record.AppendNumbers(record.AppendElement(b, w.Key), uint64(w.Since.Epoch), uint64(w.Since.Index))
@@ -82,7 +101,9 @@ func (p *petition) encode() []byte {
 
 func (p *petition) decode(f *record.Fields) (ok bool) {
 	p.attempt, p.age, p.alone, p.mayRehome = f.Attempt(), f.Number(), f.Number() == 1, f.Number() == 1
-	p.proto, p.class, p.byValue, p.keys = int(f.Number()), admit.Class(f.Number()), f.Number() == 1, readList(f)
+	p.proto, p.class = int(f.Number()), admit.Class(f.Number())
+	byValue := f.Number() == 1
+	p.keys = readList(f)
 	for n := f.Number(); n > 0 && f.Err == nil; n-- {
 		p.watches = append(p.watches, Watch{f.Element(), partition.Receipt{Epoch: record.Epoch(f.Number()), Index: record.Index(f.Number())}})
 	}
@@ -95,6 +116,9 @@ func (p *petition) decode(f *record.Fields) (ok bool) {
 			return false
 		}
 		p.tried = append(p.tried, st)
+	}
+	if byValue {
+		p.travelling = p.untried()
 	}
 	return f.Err == nil && p.class <= admit.Grow
 }
@@ -124,13 +148,15 @@ type grant struct {
 	text     []byte // an error, or the tried commands' replies as an array
 	changes  []byte // of the tried commands, and of the keys that were due
 	values   []byte // as changes that would make them
+	// lifetimes are among the changes. They come last, since an older node neither sends nor reads them.
+	lifetimes command.Lifetimes
 }
 
 func (g *grant) encode() []byte {
 	b := make([]byte, 0, 64+len(g.text)+len(g.changes)+len(g.values))
 	b = record.AppendNumbers(b, uint64(g.ruling), uint64(g.loan.Epoch), uint64(g.loan.Index), uint64(g.timeMs), uint64(g.full), uint64(g.room))
 	b = record.AppendNumbers(b, uint64(g.slot), uint64(g.bytes), uint64(g.recovery))
-	return record.AppendElement(record.AppendElement(record.AppendElement(b, g.text), g.changes), g.values)
+	return g.lifetimes.Append(record.AppendElement(record.AppendElement(record.AppendElement(b, g.text), g.changes), g.values))
 }
 
 func (g *grant) decode(b []byte) (ok bool) {
@@ -139,6 +165,7 @@ func (g *grant) decode(b []byte) (ok bool) {
 	g.timeMs, g.full, g.room = int64(f.Number()), admit.Shortage(f.Number()), int64(f.Number())
 	g.slot, g.bytes, g.recovery = int(f.Number()), int(f.Number()), record.BranchID(f.Number())
 	g.text, g.changes, g.values = f.Element(), f.Element(), f.Element()
+	g.lifetimes.Read(&f)
 	return f.Err == nil
 }
 

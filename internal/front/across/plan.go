@@ -2,6 +2,7 @@ package across
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 
 	"example.com/baton/internal/front/command"
@@ -19,6 +20,9 @@ var errTooWide = fmt.Sprintf("ERR a transaction's keys may be in at most %d part
 type plan struct {
 	home    share
 	lenders []*share
+	// steps is the job's, but with pieces in place of those that are split (pieces.go).
+	steps  []exec.Step
+	splits []split
 	// declared is the keys that its scripts may use, or nil if it has none.
 	declared map[string]bool
 }
@@ -27,7 +31,7 @@ type plan struct {
 type share struct {
 	partition record.PartitionID
 	claim
-	steps []int // the places in the job of those that use only its keys
+	steps []int // the places in the plan of those that it tries
 	// standsIn says that it is the source of a move, whose removal it tries (move.go).
 	standsIn bool
 }
@@ -52,52 +56,112 @@ func slotsOf(keys [][]byte) []int {
 // divide fills the plan, or returns the error that is the transaction's reply.
 func (p *plan) divide(req *Request, partitionOf func(slot int) record.PartitionID) (failure string) {
 	p.home.partition = req.Copy.ID()
-	shareOf := func(key []byte) *share { return p.shareOf(partitionOf(resp.Slot(key))) }
-	seen := map[string]bool{}
-	for i, st := range req.Job.Steps {
-		if st.BadKeys != "" || st.Spec.Scope != command.Keyed && st.Spec.Scope != command.Script {
-			continue
-		}
-		var shares []*share
-		for key := range st.Spec.Keys(st.Args) {
+	owners := map[string]*share{}
+	for _, st := range req.Job.Steps {
+		for key := range keysOf(st) {
 			if len(key) > store.MaxKeyBytes {
 				return command.ErrTextKeyTooLong
 			}
-			s := shareOf(key)
+			s := owners[string(key)]
 			if s == nil {
-				return errTooWide
+				if s = p.shareOf(partitionOf(resp.Slot(key))); s == nil {
+					return errTooWide
+				}
+				owners[string(key)], s.keys = s, append(s.keys, key)
 			}
-			if !slices.Contains(shares, s) {
-				shares = append(shares, s)
-			}
-			if !seen[string(key)] {
-				seen[string(key)], s.keys = true, append(s.keys, key)
-			}
+			s.class = max(s.class, exec.ClassOf(st.Spec))
 		}
-		if p.addStep(i, st, shares); len(shares) > 1 && isMove(st.Spec) { // which in one partition adds nothing
-			shareOf(st.Args[2]).class = admit.Grow
+		if isMove(st.Spec) && spans(st, owners) { // which in one partition adds nothing
+			owners[string(st.Args[2])].class = admit.Grow
 		}
+		p.declare(st)
 	}
 	for _, w := range req.Watches {
-		s := shareOf(w.Key)
+		s := p.shareOf(partitionOf(resp.Slot(w.Key)))
 		if s == nil {
 			return errTooWide
 		}
 		s.watches = append(s.watches, w)
 	}
-	for _, s := range p.lenders {
-		if s.byValue {
-			s.steps = nil
-		}
-		for _, i := range s.steps {
-			s.tried = append(s.tried, req.Job.Steps[i])
-		}
-	}
 	if removal := removalOf(&req.Job); removal != nil && len(p.lenders) == 1 && p.home.hasDestination(req.Job.Steps[0]) {
 		s := p.lenders[0]
-		s.byValue, s.standsIn, s.tried, s.class = false, true, removal, admit.Change
+		p.steps, s.standsIn, s.tried, s.class = req.Job.Steps, true, removal, admit.Change
+		return ""
 	}
+	p.assign(req.Job.Steps, owners)
 	return ""
+}
+
+// keysOf yields those that a step uses.
+func keysOf(st exec.Step) iter.Seq[[]byte] {
+	if st.BadKeys != "" || st.Spec.Scope != command.Keyed && st.Spec.Scope != command.Script {
+		return func(func([]byte) bool) {}
+	}
+	return st.Spec.Keys(st.Args)
+}
+
+// firstOf returns the share that has a step's first key, or nil if it has none.
+func firstOf(st exec.Step, shares map[string]*share) *share {
+	for key := range keysOf(st) {
+		return shares[string(key)]
+	}
+	return nil
+}
+
+// spans reports whether a step's keys are in several shares.
+func spans(st exec.Step, shares map[string]*share) bool {
+	first := firstOf(st, shares)
+	for key := range keysOf(st) {
+		if shares[string(key)] != first {
+			return true
+		}
+	}
+	return false
+}
+
+// assign decides where each step runs. It is given each key's own share, and leaves the one in which its commands run.
+func (p *plan) assign(steps []exec.Step, sites map[string]*share) {
+	for _, key := range neededAtHome(steps, sites) {
+		s := sites[string(key)]
+		s.travelling, sites[string(key)] = append(s.travelling, key), &p.home
+	}
+	for _, st := range steps {
+		if spans(st, sites) {
+			p.addPieces(st, sites)
+		} else {
+			p.addStep(st, firstOf(st, sites))
+		}
+	}
+}
+
+// neededAtHome returns, once each, the keys of the scripts and of the commands that join several partitions' values. A
+// command that joins one of those with another key brings that too.
+func neededAtHome(steps []exec.Step, owners map[string]*share) (keys [][]byte) {
+	var atHome []int
+	others, needed := map[string][]int{}, map[string]bool{}
+	for i, st := range steps {
+		switch {
+		case splits(st):
+		case st.Spec.Scope == command.Script || spans(st, owners):
+			atHome = append(atHome, i)
+		case !st.Spec.OneKey():
+			for key := range keysOf(st) {
+				others[string(key)] = append(others[string(key)], i)
+			}
+		}
+	}
+	for seen := make([]bool, len(steps)); len(atHome) > 0; atHome = atHome[1:] {
+		if seen[atHome[0]] {
+			continue
+		}
+		seen[atHome[0]] = true
+		for key := range keysOf(steps[atHome[0]]) {
+			if !needed[string(key)] {
+				needed[string(key)], keys, atHome = true, append(keys, key), append(atHome, others[string(key)]...)
+			}
+		}
+	}
+	return keys
 }
 
 // isMove reports whether a command takes data from its first key to its second.
@@ -120,19 +184,22 @@ func (p *plan) shareOf(id record.PartitionID) *share {
 	return p.lenders[len(p.lenders)-1]
 }
 
-func (p *plan) addStep(i int, st exec.Step, shares []*share) {
-	isScript := st.Spec.Scope == command.Script
-	for _, s := range shares {
-		s.class, s.steps = max(s.class, exec.ClassOf(st.Spec)), append(s.steps, i)
-		s.byValue = s.byValue || isScript || len(shares) > 1
+// addStep adds one that runs in a share, or at the home if that is nil.
+func (p *plan) addStep(st exec.Step, s *share) {
+	if s != nil && s != &p.home {
+		s.steps, s.tried = append(s.steps, len(p.steps)), append(s.tried, exec.Step{Args: st.Spec.ToTry(st.Args)})
 	}
-	if !isScript {
+	p.steps = append(p.steps, st)
+}
+
+func (p *plan) declare(st exec.Step) {
+	if st.Spec.Scope != command.Script || st.BadKeys != "" {
 		return
 	}
 	if p.declared == nil {
 		p.declared = map[string]bool{}
 	}
-	for key := range st.Spec.Keys(st.Args) {
+	for key := range keysOf(st) {
 		p.declared[string(key)] = true
 	}
 }

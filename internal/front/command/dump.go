@@ -47,7 +47,7 @@ func dump(c *Call) {
 		case t == record.Timeline:
 			it.Value = timeline.Shifted(it.Name, it.Value, -c.skewMs())
 		case timed && deadlines.Of(it.Name) != 0:
-			it.Deadline = shift(deadlines.Of(it.Name), -c.skewMs())
+			it.Deadline = c.timeOfDay(deadlines.Of(it.Name))
 		}
 		payload.Add(it)
 	}
@@ -82,7 +82,7 @@ func (c *Call) readPayload(payload []byte) (d dumped, errText string) {
 	}
 	err = v.Each(func(it rdb.Item) bool {
 		if it.Deadline != 0 {
-			it.Deadline = shift(it.Deadline, c.skewMs())
+			it.Deadline = c.fromTimeOfDay(it.Deadline)
 		} else if d.typ == record.Timeline {
 			it.Value = timeline.Shifted(it.Name, it.Value, c.skewMs())
 		}

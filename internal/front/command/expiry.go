@@ -1,6 +1,10 @@
 package command
 
-import "math"
+import (
+	"math"
+
+	"example.com/baton/internal/storage/record"
+)
 
 // timeUnit is one of the four ways to give a deadline.
 type timeUnit struct {
@@ -16,6 +20,8 @@ var (
 	unixMilliseconds = &timeUnit{"pxat", 1, true}
 	timeUnits        = [...]*timeUnit{seconds, milliseconds, unixSeconds, unixMilliseconds}
 )
+
+func (u *timeUnit) round(ms int64) int64 { return ms/u.ms + ms%u.ms*2/u.ms }
 
 func (c *Call) badExpiry() bool {
 	return c.fail("ERR invalid expire time in '" + c.name() + "' command")
@@ -37,15 +43,27 @@ func shift(timeMs, ms int64) int64 {
 	return math.MaxInt64
 }
 
-// deadline turns n units into a time of the steady clock, which may have passed.
+// fromTimeOfDay turns a positive one into a deadline for the command's first key. A guest's deadlines are shifted while it
+// is away, so that its lifetimes are right. A time of day must be the same here as in its own partition.
+func (c *Call) fromTimeOfDay(ms int64) int64 {
+	return record.ShiftDeadline(shift(ms, c.skewMs()), -c.Tx.AheadMs(c.Args[1]))
+}
+
+// timeOfDay is the inverse.
+func (c *Call) timeOfDay(deadline int64) int64 {
+	return shift(record.ShiftDeadline(deadline, c.Tx.AheadMs(c.Args[1])), -c.skewMs())
+}
+
+// deadline turns n units into a time of the steady clock, which may have passed. It is for the command's first key.
 func (c *Call) deadline(n int64, unit *timeUnit) (int64, bool) {
 	ms, ok := n*unit.ms, math.MinInt64/unit.ms <= n && n <= math.MaxInt64/unit.ms
 	if ok && !unit.absolute {
 		if ms, ok = add(ms, c.Tx.Now()); ok && n > 0 {
 			ms = shift(ms, c.MarginMs)
+			c.Lifetimes.add(c.Args[1], ms)
 		}
 	} else if ms > 0 {
-		ms = shift(ms, c.skewMs())
+		ms = c.fromTimeOfDay(ms)
 	}
 	return ms, ok || c.badExpiry()
 }
@@ -130,11 +148,11 @@ func (c *Call) writeDeadline(exists bool, ms int64, unit *timeUnit) {
 		c.Out.Int(-1)
 	default:
 		if unit.absolute {
-			ms = shift(ms, -c.skewMs())
+			ms = c.timeOfDay(ms)
 		} else {
 			ms -= c.Tx.Now()
 		}
-		c.Out.Int(ms/unit.ms + ms%unit.ms*2/unit.ms)
+		c.Out.Int(unit.round(ms))
 	}
 }
 

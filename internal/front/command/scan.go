@@ -95,6 +95,9 @@ func scan(c *Call) Sweeper {
 	return s
 }
 
+// AwaitsLoans is true of a partition's first page. A later loan's transaction takes effect during the scan.
+func (s *scanner) AwaitsLoans() bool { return s.cursor == 0 }
+
 // Step looks at fewer keys if they are long, since it holds the partition's lock.
 func (s *scanner) Step(tx *store.Tx) {
 	var next uint32

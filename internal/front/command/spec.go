@@ -74,6 +74,8 @@ type Call struct {
 	Channels Channels
 	// MarginMs is added to each lifetime. It is 0 unless a pause has put the clock behind, which may then jump.
 	MarginMs int64
+	// Lifetimes, if it is not nil, collects those that commands give.
+	Lifetimes *Lifetimes
 	// HandedOver adds up the bytes that commands have removed and replied with, less those that others have added.
 	HandedOver int
 	// TookOut says that a command has removed something, of which a reply may be the only copy.

@@ -19,6 +19,9 @@ type Sweeper interface {
 	// Next names the partition for the next Step, perhaps the same one again, or returns false when it is
 	// time to Finish. It names those of other nodes too. To skip a partition, just call Next again.
 	Next() (record.PartitionID, bool)
+	// AwaitsLoans reports whether the next Step must follow the end of the loans that are open. Their transactions may
+	// have been seen in other partitions already.
+	AwaitsLoans() bool
 	// Step does a bounded amount of work. It may change data only if the Spec says Write.
 	Step(tx *store.Tx)
 	// Request is the command that takes the place of a Step, if another node runs it confined to the
@@ -58,6 +61,7 @@ func (c *Call) newWalk(reach time.Duration) walk {
 }
 
 func (w *walk) Reach() time.Duration { return w.reach }
+func (w *walk) AwaitsLoans() bool    { return false }
 func (w *walk) Bytes() int           { return 0 }
 func (w *walk) Request() []string    { return nil }
 func (w *walk) Merge([]byte) bool    { return false }
@@ -105,12 +109,7 @@ func flushAll(c *Call) Sweeper {
 
 func isFlushMode(arg []byte) bool { return Is(arg, "sync") || Is(arg, "async") }
 
-func (*flusher) Step(tx *store.Tx) {
-	if tx.Len() > 0 {
-		tx.Clear()
-	}
-}
-
+func (*flusher) Step(tx *store.Tx)       { tx.Clear() }
 func (*flusher) Request() []string       { return []string{"FLUSHALL"} }
 func (*flusher) Merge(reply []byte) bool { return reply[0] == '+' }
 func (*flusher) Finish(w *resp.Writer)   { w.OK() }

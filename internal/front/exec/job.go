@@ -32,8 +32,8 @@ type Part interface {
 	Class() admit.Class
 	// Begin is called under the partition's lock. If the job is not to run, it has ended t.
 	Begin(t *partition.Txn) (v partition.Verdict, runs bool)
-	// Run may call steps, which runs the job's. Unless it is quick, it is on another thread.
-	Run(call *command.Call, t *partition.Txn, quick bool, steps func() error) error
+	// Run may call run, with the job's steps or what stands for them. Unless it is quick, it is on another thread.
+	Run(call *command.Call, t *partition.Txn, quick bool, run func([]Step) error) error
 }
 
 // Job is what makes one log record: a command, a script or a transaction.
@@ -198,8 +198,11 @@ func (j *Job) run(call *command.Call, t *partition.Txn, steps int) error {
 
 // runPart gives the part a copy of the job to hold on to, so that other jobs can stay on their callers' stacks.
 func (j *Job) runPart(call *command.Call, t *partition.Txn, steps int) error {
-	held := &Job{Steps: slices.Clone(j.Steps), Exec: j.Exec, Access: j.Access, Declared: j.Declared}
-	return j.Part.Run(call, t, steps == command.QuickSteps, func() error { return held.runSteps(call, t, steps) })
+	held := &Job{Exec: j.Exec, Access: j.Access, Declared: j.Declared}
+	return j.Part.Run(call, t, steps == command.QuickSteps, func(own []Step) error {
+		held.Steps = own
+		return held.runSteps(call, t, steps)
+	})
 }
 
 func (j *Job) runSteps(call *command.Call, t *partition.Txn, steps int) error {

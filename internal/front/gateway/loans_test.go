@@ -143,7 +143,9 @@ func TestALentKeyExpiresOnlyAfterItsLoan(t *testing.T) {
 	w.c.expect("+OK", "+QUEUED", "+QUEUED", "+QUEUED", `*[:1 :1 $"1"]`)
 	w.pass(100 * ms)
 	direct.says("DBSIZE", ":1", "GET "+w.far, `$"1"`)
-	w.pass(400 * ms)
+	w.pass(450 * ms) // the new lifetime counts from the commit
+	direct.says("DBSIZE", ":1")
+	w.pass(100 * ms)
 	direct.says("DBSIZE", ":0")
 }
 
@@ -288,4 +290,21 @@ func TestTransactionsGoRoundACutThatNothingElseNotices(t *testing.T) {
 	if after := w.ask(admin.Request{Op: admin.OpStatus}).(*admin.Status).Partitions; after[0].Epoch != before[0].Epoch || after[1].Epoch != before[1].Epoch {
 		t.Fatalf("the controller has noticed: %+v", after)
 	}
+}
+
+func TestOnlyTheValuesThatACommandJoinsTravel(t *testing.T) {
+	w := newLoanWorld(t)
+	logs := []string{"{a}1", "{a}2", "{a}3", w.beside("1"), w.beside("2"), w.beside("3")}
+	for _, key := range logs {
+		w.c.says("SETRANGE "+key+" 11999999 x", ":12000000")
+	}
+	w.c.says("SADD a x", ":1", "SADD "+w.beside("from")+" y", ":1", "MULTI", "+OK")
+	for _, command := range []string{
+		"SMOVE " + w.beside("from") + " " + w.far + " y", "SUNIONSTORE a a " + w.far, "APPEND {a}1 x", "APPEND " + logs[3] + " x",
+		"DEL " + strings.Join(logs, " ") + " " + w.far, "MSET {a}1 p " + logs[3] + " q " + w.far + " r", "MGET " + logs[3] + " {a}2 " + w.far + " {a}1",
+		"EXISTS a " + logs[3] + " " + logs[3] + " " + w.beside("from"),
+	} {
+		w.c.says(command, "+QUEUED")
+	}
+	w.c.says("EXEC", `*[:1 :2 :12000001 :12000001 :7 +OK *[$"q" _ $"r" $"p"] :3]`)
 }

@@ -46,6 +46,7 @@ type Sweep struct {
 
 	at        record.PartitionID // of the next step, if there is more
 	more      bool
+	horizon   record.Index      // that partition's newest loan when the sweep came, if it waits for any
 	Failure   partition.Verdict // Go until it fails
 	gates     []partition.Gate  // of the steps, less those that have opened
 	Copies    int               // the fewest that hold one of its writes, or 0 if there are none
@@ -126,6 +127,7 @@ func (w *Sweep) Owes(p record.PartitionID) bool {
 
 // next moves on to the next partition that the sweep may have to cover.
 func (w *Sweep) next() {
+	w.horizon = 0
 	for w.at, w.more = w.Next(); w.more; w.at, w.more = w.Next() {
 		if w.hasCovered(w.at) {
 			continue
@@ -167,6 +169,9 @@ func (w *Sweep) step(t *partition.Txn, r *partition.Request) partition.Verdict {
 	default: // it is a replica, and stays one
 		w.next()
 		return partition.Verdict{}
+	}
+	if w.AwaitsLoans() && t.AwaitLoans(&w.horizon) {
+		return w.step(t, r)
 	}
 	w.Step(t.Tx)
 	var g partition.Gate

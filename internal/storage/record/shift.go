@@ -16,28 +16,42 @@ func Changes(run []byte) iter.Seq2[Change, []byte] {
 	}
 }
 
-// ShiftDeadlines returns a good run of changes with every deadline later by so many milliseconds, and none before
-// earliest, which must be above 0. It returns the same run if that changes nothing.
+// ShiftDeadline returns a deadline that is later by so many milliseconds, and at least 1. None stays none.
+func ShiftDeadline(deadline, byMs int64) int64 {
+	const farOff = MaxFieldDeadline / 3 // so that no clock matters. No round number, since a shift across it has no inverse.
+	if deadline == 0 || deadline > farOff {
+		return deadline
+	}
+	return max(deadline+byMs, 1)
+}
+
+// ShiftDeadlines returns a good run of changes with every deadline later by so many milliseconds, and none before earliest.
 func ShiftDeadlines(run []byte, byMs, earliest int64) []byte {
-	shift := func(deadline int64) int64 {
-		if deadline == 0 || deadline > MaxFieldDeadline-max(byMs, 0) { // so far off that no clock matters
-			return deadline
+	return MoveDeadlines(run, func(_ []byte, deadline int64) int64 { return max(ShiftDeadline(deadline, byMs), earliest) })
+}
+
+// MoveDeadlines returns a good run of changes in which move has replaced each deadline of a key or its fields. It returns
+// the same run if that changes nothing.
+func MoveDeadlines(run []byte, move func(key []byte, deadline int64) int64) []byte {
+	shift := func(key []byte, deadline int64) int64 {
+		if deadline == 0 {
+			return 0
 		}
-		return max(deadline+byMs, earliest)
+		return move(key, deadline)
 	}
 	moves := false
 	for c := range Changes(run) {
-		moves = moves || shift(c.Deadline) != c.Deadline || c.Op == TouchFields
+		moves = moves || shift(c.Key, c.Deadline) != c.Deadline || c.Op == TouchFields
 	}
 	if !moves {
 		return run
 	}
 	shifted := make([]byte, 0, len(run))
 	for c := range Changes(run) {
-		if c.Deadline = shift(c.Deadline); c.Op == TouchFields {
+		if c.Deadline = shift(c.Key, c.Deadline); c.Op == TouchFields {
 			var fields []byte
 			for m := range Members(c.Value) {
-				fields = AppendFieldDeadline(fields, m.Name, shift(m.FieldDeadline()))
+				fields = AppendFieldDeadline(fields, m.Name, shift(c.Key, m.FieldDeadline()))
 			}
 			c.Value = fields
 		}

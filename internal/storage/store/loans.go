@@ -13,10 +13,23 @@ const heldRecheckMs = 20
 // Held has the keys that are on loan, and the index of each one's loan.
 type Held map[string]record.Index
 
+// Newest returns the last of the loans up to an index, or 0.
+func (h Held) Newest(upTo record.Index) (newest record.Index) {
+	for _, loan := range h {
+		if loan <= upTo {
+			newest = max(newest, loan)
+		}
+	}
+	return newest
+}
+
 // Met returns a loan whose key the Tx has used, or 0. It has then seen a value that may be out of date, and must be aborted.
 func (tx *Tx) Met() record.Index { return tx.met }
 
-// meets reports whether a key is on loan. Such a key does not expire, since its home counts on finding it as it was.
+// isLent reports whether a key is on loan. Such a key does not expire, since its home counts on finding it as it was.
+func (tx *Tx) isLent(key []byte) bool { return tx.Held[string(key)] != 0 }
+
+// meets is isLent for a key that the Tx uses.
 func (tx *Tx) meets(key []byte) bool {
 	loan := tx.Held[string(key)]
 	if loan == 0 || tx.replaying {
@@ -28,16 +41,12 @@ func (tx *Tx) meets(key []byte) bool {
 	return true
 }
 
-// meetAll is for a change to every key.
-func (tx *Tx) meetAll() {
-	for _, loan := range tx.Held {
-		tx.met = max(tx.met, loan)
-	}
-}
+// meetAll is for a change to every key. A key that is on loan need not exist yet.
+func (tx *Tx) meetAll() { tx.met = tx.Held.Newest(^record.Index(0)) }
 
 // putsOff reports whether a key that a table's sweep has taken as due is on loan. The sweep then comes back for it.
 func (tx *Tx) putsOff(s *Store, key []byte) bool {
-	if tx.Held[string(key)] == 0 {
+	if !tx.isLent(key) {
 		return false
 	}
 	p := s.find(key)
@@ -97,6 +106,14 @@ func (tx *Tx) IsGuest(key []byte) bool {
 	return is
 }
 
+// AheadMs is how far the time of a guest's own partition is ahead of the Tx's. It is 0 for any other key.
+func (tx *Tx) AheadMs(key []byte) int64 {
+	if !tx.IsGuest(key) {
+		return 0
+	}
+	return tx.guests.AheadMs[tx.guests.Places[string(key)]]
+}
+
 // Evict removes the guests, and moves their changes out of the Tx. Each guest has the place, in shares, to which its
 // changes are appended.
 func (tx *Tx) Evict(shares [][]byte) {
@@ -120,8 +137,9 @@ func (tx *Tx) Evict(shares [][]byte) {
 
 // Guests is other partitions' keys that a Tx hosts, whether or not they exist.
 type Guests struct {
-	Keys   [][]byte
-	Places map[string]int
+	Keys    [][]byte
+	Places  map[string]int
+	AheadMs []int64 // by place
 }
 
 // Add adds a key that is not among them.

@@ -5,6 +5,8 @@ import "example.com/baton/internal/storage/record"
 // isGone reports whether looking a key up would remove it. To hide it then tells that its time has come.
 func (tx *Tx) isGone(v Value) bool {
 	switch {
+	case tx.isLent(v.entry.key()):
+		return false
 	case isDue(v.deadline, tx.now):
 		tx.hiddenMs = max(tx.hiddenMs, v.deadline)
 	case tx.store.deadlines != nil && tx.allFieldsAreDue(v):

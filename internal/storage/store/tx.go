@@ -201,11 +201,11 @@ func (tx *Tx) copy(from, to []byte, share bool) bool {
 // Clear removes every key.
 func (tx *Tx) Clear() {
 	s := tx.store
-	if s.Len() == 0 {
-		return
-	}
 	if !tx.replaying {
 		tx.meetAll()
+	}
+	if s.Len() == 0 {
+		return
 	}
 	tx.log(&record.Change{Op: record.Clear})
 	s.watch(nil)

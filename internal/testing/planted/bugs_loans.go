@@ -34,7 +34,7 @@ var _ = area([]bug{
 	{
 		name: "flush-passes-a-loan", test: "front/gateway.TestAFlushAndAPopWaitForALoan",
 		family: "transactions", symptom: "P10|P6|P5|P8", odds: unseen,
-		edits: []edit{{"storage/store/loans.go", "tx.met = max(tx.met, loan)", "_ = loan"}},
+		edits: []edit{{"storage/store/loans.go", "tx.met = tx.Held.Newest(^record.Index(0))", ""}},
 	},
 	// A loan is void only if its home has no debt for it.
 	{

@@ -1,0 +1,117 @@
+package command
+
+// A transaction across partitions tries some commands at a lender, before the moment at which it takes effect. This file
+// lets its home bring what they did with time up to that moment.
+
+import (
+	"maps"
+	"slices"
+
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/storage/record"
+)
+
+// Lifetimes is the deadlines, of keys or their fields, that were counted from a Tx's time.
+type Lifetimes struct {
+	byKey map[string]map[int64]bool
+}
+
+func (l *Lifetimes) add(key []byte, deadline int64) {
+	if l == nil {
+		return
+	}
+	if l.byKey == nil {
+		l.byKey = map[string]map[int64]bool{}
+	}
+	if l.byKey[string(key)] == nil {
+		l.byKey[string(key)] = map[int64]bool{}
+	}
+	l.byKey[string(key)][deadline] = true
+}
+
+// carry follows a key's deadlines to its copy or its new name.
+func (l *Lifetimes) carry(from, to []byte) {
+	if l == nil {
+		return
+	}
+	for deadline := range l.byKey[string(from)] {
+		l.add(to, deadline)
+	}
+}
+
+// Append writes each as | key | deadline |.
+func (l *Lifetimes) Append(b []byte) []byte {
+	for _, key := range slices.Sorted(maps.Keys(l.byKey)) {
+		for _, deadline := range slices.Sorted(maps.Keys(l.byKey[key])) {
+			b = record.AppendNumbers(record.AppendElement(b, []byte(key)), uint64(deadline))
+		}
+	}
+	return b
+}
+
+// Read takes all that is left of f.
+func (l *Lifetimes) Read(f *record.Fields) {
+	for len(f.Rest) > 0 && f.Err == nil {
+		l.add(f.Element(), int64(f.Number()))
+	}
+}
+
+// Trial is when some commands were tried and when they take effect, by their own partition's time.
+type Trial struct {
+	TriedMs, EffectMs int64
+	Lifetimes
+}
+
+func (t *Trial) deadline(key []byte, tried int64) int64 {
+	if t.byKey[string(key)][tried] {
+		return record.ShiftDeadline(tried, t.EffectMs-t.TriedMs)
+	}
+	return tried
+}
+
+// Changes returns the commands' changes, with their lifetimes counted from when they take effect.
+func (t *Trial) Changes(tried []byte) []byte {
+	if t.byKey == nil {
+		return tried
+	}
+	return record.MoveDeadlines(tried, t.deadline)
+}
+
+// deadlineReads has the commands that tell a deadline, and the form of each that tells it exactly.
+var deadlineReads = map[string]struct {
+	unit  *timeUnit
+	exact string
+}{
+	"ttl": {seconds, "pttl"}, "pttl": {milliseconds, "pttl"}, "expiretime": {unixSeconds, "pttl"}, "pexpiretime": {unixMilliseconds, "pttl"},
+	"httl": {seconds, "hpttl"}, "hpttl": {milliseconds, "hpttl"}, "hexpiretime": {unixSeconds, "hpttl"}, "hpexpiretime": {unixMilliseconds, "hpttl"},
+}
+
+// ToTry returns the command that a lender is to try for this one.
+func (s *Spec) ToTry(args [][]byte) [][]byte {
+	if read, is := deadlineReads[s.Name]; is {
+		return append([][]byte{[]byte(read.exact)}, args[1:]...)
+	}
+	return args
+}
+
+// Reply returns a command's, given that to what ToTry made of it.
+func (t *Trial) Reply(c *Call, s *Spec, args [][]byte, tried []byte) []byte {
+	unit := deadlineReads[s.Name].unit
+	if unit == nil {
+		return tried
+	}
+	var w resp.Writer
+	for e, rest, ok := resp.CutElement(tried); ok; e, rest, ok = resp.CutElement(tried) {
+		ms, _ := resp.ParseInt(e.Text)
+		switch deadline := t.deadline(args[1], t.TriedMs+ms); {
+		case e.Kind != ':' || ms < 0:
+			w.Raw(tried[:len(tried)-len(rest)])
+		case unit.absolute:
+			w.Int(unit.round(shift(deadline, -c.skewMs())))
+		default:
+			w.Int(unit.round(max(deadline-t.EffectMs, 1))) // a key on loan does not expire
+		}
+		tried = rest
+	}
+	return w.Buf
+}

@@ -1,0 +1,52 @@
+package gateway_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"example.com/baton/internal/testing/simhost"
+)
+
+// exec runs a transaction whose home is held up after it has its loans, and returns its reply.
+func (w *loanWorld) exec(commands ...string) string {
+	w.lend(append(append([]string{"MULTI"}, commands...), "EXEC")...)
+	for range len(commands) + 1 {
+		w.c.next()
+	}
+	return w.c.next().String()
+}
+
+func TestLifetimesOfLentKeysCountFromTheCommit(t *testing.T) {
+	w := newLoanWorld(t)
+	hash, old, renamed, fixed := w.beside("hash"), w.beside("old"), w.beside("renamed"), w.beside("fixed")
+	got := w.exec("SET a 1 PX 50", "SET "+w.far+" 1 PX 50", "HSETEX "+hash+" PX 50 FIELDS 1 f 1", "PSETEX "+old+" 50 1", "RENAME "+old+" "+renamed,
+		"SET "+fixed+" 1 PXAT 9000000000000", "PTTL "+w.far, "PEXPIRETIME "+w.far, "HPEXPIRETIME "+hash+" FIELDS 2 f g", "EXPIRETIME "+fixed, "TTL "+old)
+	due := w.c.send("PEXPIRETIME a").next().String()
+	if want := fmt.Sprintf("*[+OK +OK :1 +OK +OK +OK :50 %s *[%[1]s :-2] :9000000000 :-2]", due); got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+	w.c.says("PEXPIRETIME "+w.far, due, "PEXPIRETIME "+renamed, due, "HPEXPIRETIME "+hash+" FIELDS 1 f", "*["+due+"]", "PEXPIRETIME "+fixed, ":9000000000000")
+}
+
+func TestATransactionReadsAllLifetimesAtOneMoment(t *testing.T) {
+	w := newLoanWorld(t)
+	w.c.says("SET a 1 PXAT 9000000000000", "+OK", "SET "+w.far+" 1 PXAT 9000000000000", "+OK")
+	if got := strings.Fields(strings.Trim(w.exec("PTTL a", "PTTL "+w.far), "*[]")); got[0] != got[1] {
+		t.Errorf("one deadline is %s away at the home, and %s at the lender", got[0], got[1])
+	}
+}
+
+func TestATimeOfDayIsTheSameInAPartitionWhoseTimeLags(t *testing.T) {
+	w := newLoanWorld(t)
+	w.allBut(w.lender, func(m *simhost.Machine) { w.Slow(w.lender, m, 15*ms, 0) })
+	w.c.says("SET "+w.far+" 0", "+OK")
+	w.lender.Process().Kill() // and its heir counts on from a record that came late
+	const at = "9000000000000"
+	hash := w.beside("hash")
+	script := func(call string) string { return "EVAL return~redis.call(" + call + ") 3 a " + w.far + " " + hash }
+	w.c.says("SET "+w.far+" 1 PXAT "+at, "+OK", script("'pexpiretime',KEYS[2]"), ":"+at)
+	w.c.says(script("'set',KEYS[2],2,'pxat','"+at+"'"), "+OK", "PEXPIRETIME "+w.far, ":"+at)
+	w.c.says(script("'hsetex',KEYS[3],'pxat','"+at+"','fields',1,'f',1"), ":1", "HPEXPIRETIME "+hash+" FIELDS 1 f", "*[:"+at+"]")
+	w.c.says(script("'restore',KEYS[1],0,redis.call('dump',KEYS[3]),'replace'"), "+OK", "HPEXPIRETIME a FIELDS 1 f", "*[:"+at+"]")
+}

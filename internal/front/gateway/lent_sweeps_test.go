@@ -1,0 +1,38 @@
+package gateway_test
+
+// These tests are of commands over all keys, while some are on loan.
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestSweepsShowADueKeyThatIsOnLoan(t *testing.T) {
+	w := newLoanWorld(t)
+	hash, direct := w.beside("hash"), w.atLender()
+	direct.says("SET "+w.far+" 1 PX 100", "+OK", "HSET "+hash+" f 1", ":1", "HPEXPIRE "+hash+" 100 FIELDS 1 f", "*[:1]")
+	w.lend("MULTI", "INCR a", "PERSIST "+w.far, "HPERSIST "+hash+" FIELDS 1 f", "EXEC")
+	w.pass(150 * ms)
+	direct.says("RANDOMKEY", "$…")
+	for _, key := range []string{w.far, hash} {
+		direct.says("KEYS "+key, fmt.Sprintf("*[$%q]", key))
+	}
+	w.c.expect("+OK", "+QUEUED", "+QUEUED", "+QUEUED", "*[:1 :1 *[:1]]").says("EXISTS "+w.far+" "+hash, ":2")
+}
+
+// The lender cannot tell whether the home's part has been seen already.
+func TestAScanFollowsTheLoansThatAreOpenAtItsStart(t *testing.T) {
+	w := newLoanWorld(t)
+	w.c.says("SET "+w.beside("old")+" 1", "+OK")
+	w.lend("MULTI", "INCR a", "RENAME "+w.beside("old")+" "+w.beside("new"), "EXEC")
+	for _, c := range []*conn{w.atLender().send("KEYS {*"), w.dial().send("KEYS {*")} {
+		c.expect(fmt.Sprintf("*[$%q]", w.beside("new")))
+	}
+}
+
+func TestAFlushOfAnEmptyPartitionWaitsForALoan(t *testing.T) {
+	w := newLoanWorld(t)
+	w.lend("MULTI", "INCR a", "INCR "+w.far, "EXEC")
+	w.atLender().says("FLUSHALL", "+OK")
+	w.c.expect("+OK", "+QUEUED", "+QUEUED", "*[:1 :1]").says("EXISTS "+w.far, ":0")
+}
