@@ -12,8 +12,8 @@ import (
 // These are the steps by which a backup marks one moment of all partitions (replica/partition/pause.go):
 //
 //	BATON PAUSE id ms         lets no write begin on this node's actives, for so long at most
-//	BATON RESUME id           ends that, and has each note where its log ends
-//	BATON BACKUP p MARK id    returns that branch, index and sequence once it is saved, and the time, or null if none was noted
+//	BATON RESUME id           ends that, and has each note the time and where its log ends
+//	BATON BACKUP p MARK id    returns that branch, index, sequence and time once it is saved, or null if none was noted
 
 func (s *Transfers) batonPause(args [][]byte) bool {
 	w := &exec.Words{Rest: args[2:]}
@@ -28,7 +28,7 @@ func (s *Transfers) batonPause(args [][]byte) bool {
 func (s *Transfers) batonResume(args [][]byte) bool {
 	w := &exec.Words{Rest: args[2:]}
 	id := w.Number()
-	return s.tellCopies(w, id, func(c *partition.Copy) { c.Resume(id) })
+	return s.tellCopies(w, id, func(c *partition.Copy) { c.Resume(id, s.x.Request.NowMs) })
 }
 
 func (s *Transfers) tellCopies(w *exec.Words, id uint64, tell func(*partition.Copy)) bool {
@@ -63,7 +63,7 @@ func (s *Transfers) backupMark(args [][]byte) bool {
 	if at.Index == 0 {
 		s.x.Out.Null()
 	} else {
-		s.x.Out.Bulk(fmt.Appendf(nil, "%d %d %d %d", uint64(branch), at.Index, at.Seq, s.x.Request.NowMs))
+		s.x.Out.Bulk(fmt.Appendf(nil, "%d %d %d %d", uint64(branch), at.Index, at.Seq, at.TimeMs))
 	}
 	s.x.Hold(&g, start, false)
 	return true

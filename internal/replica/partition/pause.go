@@ -21,7 +21,13 @@ type pause struct {
 	until host.Instant
 
 	resumedID uint64 // of the last pause that no write cut short
-	resumedAt record.Point
+	resumedAt Mark
+}
+
+// A Mark is where a log ended at some time.
+type Mark struct {
+	record.Point
+	TimeMs int64
 }
 
 // Pause keeps writes from beginning until Resume, if the copy is an active.
@@ -34,23 +40,23 @@ func (c *Copy) Pause(id uint64, until host.Instant) {
 }
 
 // Resume ends that pause, if it still lasts, and notes where the log ends.
-func (c *Copy) Resume(id uint64) {
+func (c *Copy) Resume(id uint64, nowMs int64) {
 	c.lock()
 	defer c.unlock()
 	if c.lead != nil && c.lead.pause.id == id {
-		c.lead.pause = pause{resumedID: id, resumedAt: c.log.Last}
+		c.lead.pause = pause{resumedID: id, resumedAt: Mark{c.log.Last, nowMs}}
 		c.wakes, c.parked = append(c.wakes, c.parked...), nil
 	}
 }
 
 // ResumedAt returns what Resume noted, or index 0 if it noted nothing in this epoch. The gate opens once that is saved.
-func (c *Copy) ResumedAt(id uint64, r *Request) (record.BranchID, record.Point, Gate, Verdict) {
+func (c *Copy) ResumedAt(id uint64, r *Request) (record.BranchID, Mark, Gate, Verdict) {
 	c.lock()
 	defer c.unlock()
 	if v := c.savedAdmission(r); v.Outcome != Go {
-		return 0, record.Point{}, Gate{}, v
+		return 0, Mark{}, Gate{}, v
 	}
-	var at record.Point
+	var at Mark
 	if p := &c.lead.pause; p.resumedID == id {
 		at = p.resumedAt
 	}

@@ -24,9 +24,9 @@ func TestAPauseHoldsWritesAndNotesWhereTheLogEnds(t *testing.T) {
 	a.Pause(7, k.now.Add(time.Second))
 	want(t, "a write", a.admits(true), partition.Wait)
 	want(t, "a read", a.admits(false), partition.Go)
-	a.Resume(8)
+	a.Resume(8, 0)
 	want(t, "a write, after another's resume", a.admits(true), partition.Wait)
-	a.Resume(7)
+	a.Resume(7, 0)
 	_, outcome := a.resumedAt(7)
 	want(t, "the place, while it is unsaved", outcome, partition.Wait)
 	k.save(a, b, c)
@@ -41,7 +41,7 @@ func TestAPauseThatAWriteCutsShortNotesNothing(t *testing.T) {
 	a.Pause(7, k.now.Add(time.Millisecond))
 	k.wait(time.Millisecond)
 	k.save(a, b, c)
-	a.Resume(7)
+	a.Resume(7, 0)
 	index, _ := a.resumedAt(7)
 	want(t, "the place", index, 0)
 }
@@ -52,7 +52,7 @@ func TestADeposedActiveTellsNoPlaceForAMark(t *testing.T) {
 	k.settle(b, c)
 	k.save(b, c)
 	a.Pause(7, k.now.Add(time.Second))
-	a.Resume(7)
+	a.Resume(7, 0)
 	if index, outcome := a.resumedAt(7); outcome == partition.Go {
 		t.Errorf("it told of index %d", index)
 	}
