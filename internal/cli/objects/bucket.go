@@ -11,14 +11,15 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/encrypt"
 )
 
-// bucket is a Store under a prefix of an S3 bucket. The library tries each request ten times, at most a second apart.
-// It sends an object of over 16 MiB in parts, which it sizes to stay within S3's 10,000.
+// bucket is a Store under a prefix of an S3 bucket. The library tries each request ten times, at most a second apart,
+// until its reply begins. It sends an object of over 16 MiB in parts, which it sizes to stay within S3's 10,000.
 type bucket struct {
 	client       *minio.Client
 	name, prefix string
@@ -28,7 +29,7 @@ type bucket struct {
 var errURL = errors.New("give a folder, or a bucket as s3://BUCKET/PATH, which may end with ?sse=s3 or ?kms-key=ID")
 
 // openBucket takes the endpoint, the region and the credentials from where AWS's own tools do.
-func openBucket(dest string) (Store, error) {
+func openBucket(dest string, stall time.Duration) (Store, error) {
 	u, err := url.Parse(dest)
 	if err != nil || u.Scheme != "s3" || u.Host == "" || u.User != nil || u.Fragment != "" {
 		return nil, errURL
@@ -54,8 +55,12 @@ func openBucket(dest string) (Store, error) {
 	if !strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "true") {
 		sources = append(sources, new(credentials.IAM))
 	}
+	transport, err := newTransport(endpoint.Scheme == "https", stall)
+	if err != nil {
+		return nil, err
+	}
 	b.client, err = minio.New(endpoint.Host, &minio.Options{
-		Creds: credentials.NewChainCredentials(sources), Secure: endpoint.Scheme == "https",
+		Creds: credentials.NewChainCredentials(sources), Secure: endpoint.Scheme == "https", Transport: wholeListings{transport},
 		Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
 	})
 	return b, err
@@ -92,11 +97,6 @@ func (b *bucket) Put(ctx context.Context, name string, write func(io.Writer) err
 			minio.PutObjectOptions{ServerSideEncryption: b.encryption, SendContentMd5: true})
 	}
 	return b.explain(name, err)
-}
-
-func (b *bucket) Get(ctx context.Context, name string) (io.ReadCloser, error) {
-	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
-	return body, b.explain(name, err)
 }
 
 func (b *bucket) List(ctx context.Context, folder, after string) iter.Seq2[string, error] {

@@ -27,7 +27,7 @@ var urlStart = regexp.MustCompile(`^[a-zA-Z][a-zA-Z0-9+.-]*:/`)
 // Open takes a folder's path or a bucket's URL. It reaches neither.
 func Open(dest string) (Store, error) {
 	if urlStart.MatchString(dest) {
-		return openBucket(dest)
+		return openBucket(dest, longestStall)
 	}
 	return Folder(dest), nil
 }
