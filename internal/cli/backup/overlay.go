@@ -102,7 +102,10 @@ func (o *overlay) layOver(old blocks, add func([]byte) error) (growth int64, err
 	if err != nil {
 		return 0, err
 	}
-	before := keys.Bytes()
+	var before int64 // after a clear, memoryAfter counts from nothing
+	if !o.cleared {
+		before = keys.Bytes()
+	}
 	if err := o.each(keys.Apply); err != nil {
 		return 0, err
 	}

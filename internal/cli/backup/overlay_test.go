@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -76,4 +77,26 @@ func listChanges(t *testing.T, keys *store.Store) (all []string) {
 	}
 	slices.Sort(all)
 	return all
+}
+
+func TestKeysThatComeBackAfterAFlushTakeTheirMemoryAgain(t *testing.T) {
+	arena := store.NewArena()
+	defer arena.Close()
+	old := store.New(arena, 1)
+	defer old.Close()
+	var puts []byte
+	for i := range 1000 {
+		puts = (&record.Change{Op: record.Put, Type: record.String, Key: fmt.Append(nil, "cart", i), Value: make([]byte, 1000)}).Append(puts)
+	}
+	o, err := newOverlay(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(old.Apply(puts), o.Apply((&record.Change{Op: record.Clear}).Append(nil)), o.Apply(puts)); err != nil {
+		t.Fatal(err)
+	}
+	growth, err := o.layOver(func(add func([]byte) error) error { return addKeys(old, add) }, func([]byte) error { return nil })
+	if got, want := o.memoryAfter(old.Bytes(), growth), old.Bytes(); err != nil || got < want*9/10 || got > want*11/10 {
+		t.Errorf("they are said to take %d bytes, and take %d: %v", got, want, err)
+	}
 }
