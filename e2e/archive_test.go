@@ -27,12 +27,16 @@ type archiver struct {
 }
 
 func (d *depot) archive(dest string, flags ...string) *archiver {
-	a := &archiver{d.Command(d.ctx, append([]string{"archive", dest, "--every", "100ms"}, flags...)...), d.t, filepath.Join(d.t.TempDir(), "log")}
+	return d.startLogged(append([]string{"archive", dest, "--every", "100ms"}, flags...)...)
+}
+
+func (d *depot) startLogged(args ...string) *archiver {
+	a := &archiver{d.Command(d.ctx, args...), d.t, filepath.Join(d.t.TempDir(), "log")}
 	log := succeeds(os.Create(a.log))(d.t)
 	defer log.Close()
-	a.Stderr = log
+	a.Stdout, a.Stderr = log, log
 	d.must(a.Start())
-	d.t.Cleanup(func() { a.kill(); d.t.Logf("an archiver said:\n%.4000s", a.said()) })
+	d.t.Cleanup(func() { a.kill(); d.t.Logf("baton %s said:\n%.4000s", args[0], a.said()) })
 	return a
 }
 
@@ -44,6 +48,10 @@ func (a *archiver) await(text string) {
 }
 
 func (a *archiver) kill() { _, _ = a.Process.Kill(), a.Wait() }
+
+func (a *archiver) freeze() { noError(a.t, a.Process.Signal(syscall.SIGSTOP)) }
+
+func (a *archiver) thaw() { noError(a.t, a.Process.Signal(syscall.SIGCONT)) }
 
 // awaitMark returns once a mark has been both taken and stored since it was called.
 func (d *depot) awaitMark() {

@@ -32,7 +32,7 @@ func TestToolsFindADatabaseThatTheirNodeHasNotHeardOf(t *testing.T) {
 	d.cli("backup", plain, "--addr", cutOff.Addr)
 	d.cli("restore", before, "--from", cutOff.Addr, "--at", fmt.Sprint(moment.UnixMilli()), "--into", forward, "--dry-run")
 	for _, dir := range []string{plain, forward} {
-		if m := succeeds(backup.ReadManifest(dir))(t); len(m.Databases) != 1 || m.Total().Keys != 1 {
+		if m := succeeds(backup.ReadManifest(t.Context(), dir))(t); len(m.Databases) != 1 || m.Total().Keys != 1 {
 			t.Errorf("%s has %d keys, and the databases %v", dir, m.Total().Keys, m.Databases)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -71,12 +72,16 @@ func TestBuckets(t *testing.T) {
 		d.refuses("does not exist", "archive", "s3://absent/shop")
 		d.wantRestored(d.saved, "s3://backups/monday")
 		store := succeeds(objects.Open("s3://backups/monday"))(t)
+		var snapshot string
 		for name, err := range store.List(d.ctx, "", "") {
 			if d.must(err); name != "manifest" {
 				d.must(store.Delete(d.ctx, name))
 			}
+			if strings.Contains(name, "partition-00000") {
+				snapshot = name
+			}
 		}
-		d.refuses("partition-00000: file does not exist", "backup", "s3://backups/monday", "--verify")
+		d.refuses(store.Path(snapshot)+": file does not exist", "backup", "s3://backups/monday", "--verify")
 	})
 }
 

@@ -52,7 +52,7 @@ moment, writes wait for one round trip from this program to the nodes.`,
 	snapshotsOnly := cmd.Flags().Bool("snapshots-only", false, "leave each partition at a moment of its own, as nodes of the previous release need")
 	return transferCommand(cmd, func(ctx context.Context, o *operator.Operator, dir string, parallel int) error {
 		if *onlyVerify {
-			b, err := verify(ctx, o, dir, nil, parallel)
+			b, err := verify(ctx, o, backup.Open, dir, nil, parallel)
 			if err == nil {
 				b.Close()
 			}
@@ -61,11 +61,13 @@ moment, writes wait for one round trip from this program to the nodes.`,
 		m, err := showing(o, "backed up", func(p *backup.Progress) (*backup.Manifest, error) {
 			return backup.Take(ctx, o.Client, dir, backup.Options{Parallel: parallel, SnapshotsOnly: *snapshotsOnly}, p)
 		})
-		switch {
+		switch left, untidy := errors.AsType[backup.LeftoverError](err); {
 		case err == nil && m.Stretch != nil: // only the snapshots' keys have been counted
 			fmt.Fprintln(o.Out, "backed up about", describeBackup(m))
 		case err == nil:
 			fmt.Fprintln(o.Out, "backed up", describeBackup(m))
+		case ctx.Err() != nil && untidy:
+			return fmt.Errorf("interrupted; %w", left)
 		case ctx.Err() != nil:
 			return errors.New("interrupted; the unfinished backup has been removed")
 		}
@@ -136,8 +138,10 @@ func completeFor(o *operator.Operator, init admin.Init, complete func(admin.Init
 	return init, err
 }
 
-func verify(ctx context.Context, o *operator.Operator, dest string, at *backup.Moment, parallel int) (*backup.Backup, error) {
-	b, err := showing(o, "verified", func(p *backup.Progress) (*backup.Backup, error) { return backup.Open(ctx, dest, at, parallel, p) })
+type opener func(ctx context.Context, dest string, at *backup.Moment, parallel int, progress *backup.Progress) (*backup.Backup, error)
+
+func verify(ctx context.Context, o *operator.Operator, open opener, dest string, at *backup.Moment, parallel int) (*backup.Backup, error) {
+	b, err := showing(o, "verified", func(p *backup.Progress) (*backup.Backup, error) { return open(ctx, dest, at, parallel, p) })
 	if err != nil {
 		return nil, err
 	}

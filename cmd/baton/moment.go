@@ -49,10 +49,14 @@ func (w *moment) prepare(ctx context.Context, o *operator.Operator, dir string, 
 	if len(w.from) > 0 {
 		return w.bringForward(ctx, o, dir, atMs, parallel)
 	}
-	if w.at == "" {
-		return verify(ctx, o, dir, nil, parallel)
+	open := backup.OpenToRestore
+	if w.dryRun {
+		open = backup.Open
 	}
-	return verify(ctx, o, dir, &backup.Moment{Ms: atMs, Occurrence: w.occurrence}, parallel)
+	if w.at == "" {
+		return verify(ctx, o, open, dir, nil, parallel)
+	}
+	return verify(ctx, o, open, dir, &backup.Moment{Ms: atMs, Occurrence: w.occurrence}, parallel)
 }
 
 // bringForward is prepare with the history of a running cluster.
@@ -60,7 +64,7 @@ func (w *moment) bringForward(ctx context.Context, o *operator.Operator, dir str
 	if w.at != "" && w.into == "" && strings.Contains(dir, "://") {
 		return nil, errors.New("with a bucket, --from needs --into: a place for the backup as of --at")
 	}
-	m, err := verify(ctx, o, dir, nil, parallel)
+	m, err := verify(ctx, o, backup.Open, dir, nil, parallel)
 	if err != nil {
 		return nil, err
 	}
@@ -72,10 +76,10 @@ func (w *moment) bringForward(ctx context.Context, o *operator.Operator, dir str
 	into := cmp.Or(w.into, whole+"-at-"+strings.NewReplacer("-", "", ":", "").Replace(backup.FormatTime(atMs))+w.occurrence)
 	// A second run need not reach the old cluster, unless it names other addresses.
 	source := o.Client.At(w.from...)
-	earlier, err := backup.ReadManifest(into)
+	earlier, err := backup.ReadManifest(ctx, into)
 	again := err == nil && earlier.Source == m.ID && earlier.AtMs == atMs && earlier.Occurrence == w.occurrence
 	if again && slices.Equal(earlier.From, source.Addrs()) {
-		return verify(ctx, o, into, nil, parallel)
+		return verify(ctx, o, backup.Open, into, nil, parallel)
 	}
 	reach, err := showing(o, "checked", func(p *backup.Progress) (*backup.Reach, error) {
 		return m.Reach(ctx, source, parallel, p)
@@ -87,7 +91,7 @@ func (w *moment) bringForward(ctx context.Context, o *operator.Operator, dir str
 		return nil, fmt.Errorf("%s was made from the history of cluster %s, and --from is cluster %s: remove that folder, or name another with --into",
 			into, earlier.Cluster, reach.Cluster())
 	} else if again {
-		return verify(ctx, o, into, nil, parallel)
+		return verify(ctx, o, backup.Open, into, nil, parallel)
 	}
 	fmt.Fprintf(o.Out, "it can be restored as of any moment from %s to %s\n", backup.FormatTime(reach.EarliestMs), backup.FormatTime(reach.LatestMs))
 	if w.at == "" {
@@ -100,5 +104,5 @@ func (w *moment) bringForward(ctx context.Context, o *operator.Operator, dir str
 		return nil, err
 	}
 	fmt.Fprintf(o.Out, "wrote %s, to %s\n", describeBackup(written), into)
-	return verify(ctx, o, into, nil, parallel)
+	return verify(ctx, o, backup.Open, into, nil, parallel)
 }

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,7 +13,6 @@ import (
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cli/objects"
 	"example.com/baton/internal/format"
-	"example.com/baton/internal/storage/blockfile"
 )
 
 const (
@@ -158,6 +156,9 @@ func (a *archiver) catchUp(ctx context.Context) error {
 	l, err := a.readNewest(ctx)
 	switch {
 	case errors.As(err, new(lostMark)):
+		if err := a.checkOwner(ctx); err != nil {
+			return err
+		}
 		if a.from != nil || a.head.Name != l.Name {
 			a.head = link{Name: l.Name, WholeMs: max(l.WholeMs, a.head.WholeMs)}
 			a.startOver(err)
@@ -165,26 +166,49 @@ func (a *archiver) catchUp(ctx context.Context) error {
 		return nil
 	case err != nil, l.Name == a.head.Name:
 		return err
-	case l.Cluster.Cluster != a.latest.Cluster:
-		return lasting{fmt.Errorf("the archive is of cluster %s, and this is %s: give another place", l.Cluster.Cluster, a.latest.Cluster)}
+	}
+	if err := a.checkCluster(&l.Cluster); err != nil {
+		return err
 	}
 	if a.head.Name.Number != 0 {
 		a.standUpAt = time.Now().Add(takeoverMarks*a.Every + rand.N(a.Every))
 		a.markedAt = a.standUpAt
 		a.report(slog.LevelInfo, "standing by, since another process is adding marks")
 	}
-	if l.From != a.head.From {
+	if l.From != a.head.From || l.Name.Number < a.head.Name.Number {
 		a.dropRenewal()
 	}
 	a.head, a.from, a.held = *l, l.Stretch.To, nil
 	return nil
 }
 
-// A lostMark is a newest mark that has been deleted or damaged, or the lack of any.
+func (a *archiver) checkCluster(stored *Manifest) error {
+	if stored.Cluster != a.latest.Cluster {
+		return lasting{fmt.Errorf("the archive is of cluster %s, and this is %s: give another place", stored.Cluster, a.latest.Cluster)}
+	}
+	return nil
+}
+
+// checkOwner goes by the newest mark that can be read. Without any, the archive has no moment to lose.
+func (a *archiver) checkOwner(ctx context.Context) error {
+	for n, err := range listMarks(ctx, a.store) {
+		if err != nil {
+			return err
+		}
+		if l, err := readLink(ctx, a.store, n); err == nil {
+			return a.checkCluster(&l.Cluster)
+		} else if !isLost(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+// A lostMark is a newest mark that has been deleted or damaged or lacks what it lists, or the lack of any.
 type lostMark struct{ error }
 
 // readNewest returns the mark to go on from. With a lostMark, that has little but its name.
-// Of several forks it takes the one whose snapshots began last, as pruneAbandoned relies on.
+// Of several forks it takes the one whose snapshots began last.
 func (a *archiver) readNewest(ctx context.Context) (newest *link, _ error) {
 	w, err := witnessed(ctx, a.store)
 	if err != nil {
@@ -198,8 +222,12 @@ func (a *archiver) readNewest(ctx context.Context) (newest *link, _ error) {
 		return &link{Name: w, WholeMs: w.SteadyMs}, lostMark{errors.New("its newest marks have been deleted")}
 	}
 	for _, n := range forks {
-		switch l, err := readLink(ctx, a.store, n); {
-		case errors.Is(err, blockfile.ErrCorrupt):
+		l, err := readLink(ctx, a.store, n)
+		if err == nil {
+			err = l.checkStored(ctx, a.store)
+		}
+		switch {
+		case isLost(err):
 			return &link{Name: n, WholeMs: w.SteadyMs}, lostMark{err}
 		case err != nil:
 			return nil, err
@@ -218,7 +246,6 @@ func (a *archiver) begin(ctx context.Context) (err error) {
 		return err
 	}
 	a.held = nil
-	defer a.wakePruner()
 	return a.add(ctx, &l, false)
 }
 
@@ -241,6 +268,9 @@ func (a *archiver) mark(ctx context.Context, renewed bool) (err error) {
 	l.Previous = a.head.Name
 	out := &bundler{store: a.store, prefix: numbered(recordsFolder, l.Previous.Number+1)}
 	l.Stretch, err = a.ship(ctx, a.from, out)
+	if err == nil {
+		err = checkNoneGone(a.from, l.Stretch.To)
+	}
 	if err == nil && renewed {
 		err = a.checkRenewal(ctx)
 	}
@@ -251,6 +281,16 @@ func (a *archiver) mark(ctx context.Context, renewed bool) (err error) {
 	}
 	out.discard(ctx)
 	return err
+}
+
+// checkNoneGone finds a database that a recovery has given up. Its next records would be laid over those of its last life.
+func checkNoneGone(from, to places) error {
+	for p := range from {
+		if _, used := to[p]; !used {
+			return &gapError{[]int{p}, fmt.Errorf("a recovery has given up the database in partition %d", p)}
+		}
+	}
+	return nil
 }
 
 // add completes a link whose bundles are stored, and makes it the head.
@@ -272,6 +312,9 @@ func (a *archiver) add(ctx context.Context, l *link, renewed bool) error {
 	if err := l.write(ctx, a.store); err != nil {
 		return err
 	}
+	if err := l.checkStored(ctx, a.store); err != nil {
+		return err
+	}
 	if renewed {
 		a.dropRenewal()
 		defer a.wakePruner()
@@ -280,7 +323,7 @@ func (a *archiver) add(ctx context.Context, l *link, renewed bool) error {
 	if l.Name.Early {
 		return a.hold(ctx)
 	}
-	if err := a.confirm(ctx); err != nil {
+	if err := witness(ctx, a.store, l.Name); err != nil {
 		return err
 	}
 	if err := a.hold(ctx); err != nil {
@@ -288,19 +331,4 @@ func (a *archiver) add(ctx context.Context, l *link, renewed bool) error {
 	}
 	a.report(slog.LevelInfo, "archiving", "name", a.names[0])
 	return nil
-}
-
-// confirm gives the head its witness. If it is the first whole mark and another process has begun anew without it, it
-// is withdrawn instead, since its snapshots may have been pruned as abandoned.
-func (a *archiver) confirm(ctx context.Context) error {
-	if a.head.Previous.Early {
-		newest, err := a.readNewest(ctx)
-		if err != nil {
-			return err
-		}
-		if newest.Name.Early && newest.From > a.head.From && newest.WholeMs < a.head.WholeMs {
-			return cmp.Or(a.store.Delete(ctx, a.head.Name.String()), errors.New("another process has begun anew"))
-		}
-	}
-	return witness(ctx, a.store, a.head.Name)
 }

@@ -28,6 +28,13 @@ type bundle struct {
 	SHA256 [sha256.Size]byte
 }
 
+func namesOf(bundles []bundle) (names []string) {
+	for _, b := range bundles {
+		names = append(names, b.Name)
+	}
+	return names
+}
+
 // A piece is consecutive records of one partition, byte for byte.
 type piece struct {
 	Partition int
@@ -105,11 +112,11 @@ func (b *bundler) finish(ctx context.Context) (all []bundle, err error) {
 
 // discard deletes the bundles, which nothing may list.
 func (b *bundler) discard(ctx context.Context) {
-	ctx, cancel := tidying(ctx)
-	defer cancel()
+	var names []string
 	for _, stored := range b.bundles {
-		_ = b.store.Delete(ctx, stored.Name)
+		names = append(names, stored.Name)
 	}
+	_ = deleteAll(ctx, b.store, names) // a backup tries again at its end, and an archive prunes them
 	b.pieces, b.bytes, b.bundles, b.failure = nil, 0, nil, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"math/rand/v2"
 
 	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/storage/history"
@@ -26,13 +27,22 @@ func addBase(base *history.Base, add func([]byte) error) error {
 	return nil
 }
 
+func newSuffix() string { return fmt.Sprintf("-%016x", rand.Uint64()) }
+
 // writeFile stores a partition's snapshot, and describes it. An earlier file stays until this one is whole.
+//
+// Each try has a name of its own, since an upload that was given up can still land. A backup in a folder, which alone has
+// no prefix, keeps the plain names that releases of format level 3 read. A write there is over when it returns.
 func (m *Manifest) writeFile(ctx context.Context, p int, progress *Progress, snapshot blocks) (f File, err error) {
-	err = m.store.Put(ctx, m.fileName(p), func(w io.Writer) (err error) {
+	var suffix string
+	if m.Prefix != "" {
+		suffix = newSuffix()
+	}
+	err = m.store.Put(ctx, m.fileStem(p)+suffix, func(w io.Writer) (err error) {
 		f, err = m.encodeFile(w, p, progress, snapshot)
 		return err
 	})
-	f.Suffix = m.file(p).Suffix
+	f.Suffix = suffix
 	return f, err
 }
 

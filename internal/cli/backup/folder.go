@@ -108,8 +108,19 @@ type Progress struct {
 	Obstacle atomic.Pointer[error]
 }
 
-func (m *Manifest) fileName(p int) string {
-	return fmt.Sprintf("%s%s%05d%s", m.Prefix, filePrefix, p, m.file(p).Suffix)
+func (m *Manifest) fileStem(p int) string { return fmt.Sprintf("%s%s%05d", m.Prefix, filePrefix, p) }
+
+func (m *Manifest) fileName(p int) string { return m.fileStem(p) + m.file(p).Suffix }
+
+// objects names all that it lists.
+func (m *Manifest) objects() (names []string) {
+	for _, p := range m.partitions() {
+		names = append(names, m.fileName(p))
+	}
+	if m.Stretch != nil {
+		names = append(names, namesOf(m.Stretch.Bundles)...)
+	}
+	return names
 }
 
 // A backup's files are labelled with its id.
@@ -151,9 +162,13 @@ func decodeValue(r io.Reader, kind blockfile.Format, value any) (format.Level, e
 	return blocks.Stamp.Level(), eachBlock(blocks, r, func(block []byte) error { return blockfile.Decode(block, value) })
 }
 
-// ReadManifest reads the manifest of the backup in a folder. Its files describe the snapshots, which records may follow.
-func ReadManifest(dir string) (*Manifest, error) {
-	return readManifest(context.Background(), objects.Folder(dir), manifestName)
+// ReadManifest reads the manifest of the backup in dest. Its files describe the snapshots, which records may follow.
+func ReadManifest(ctx context.Context, dest string) (*Manifest, error) {
+	store, err := objects.Open(dest)
+	if err != nil {
+		return nil, err
+	}
+	return readManifest(ctx, store, manifestName)
 }
 
 func readManifest(ctx context.Context, store objects.Store, name string) (*Manifest, error) {

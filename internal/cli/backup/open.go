@@ -25,6 +25,9 @@ type Backup struct {
 	snapshots *Manifest
 	states    map[int]*state
 	scratch   string // a folder for the overlays
+	unpin     func() // or nil
+	restoring bool   // a cluster has been made for it, and is not whole yet
+	unpinned  error  // why snapshots that the archive has since renewed could not be pinned
 }
 
 // state is what a partition has besides its snapshot's keys.
@@ -36,6 +39,15 @@ type state struct {
 // Open reads all that is needed to restore dest. That is a backup, or an archive as of a moment or else its newest
 // mark. Its error names an object that is damaged or missing.
 func Open(ctx context.Context, dest string, at *Moment, parallel int, progress *Progress) (*Backup, error) {
+	return open(ctx, dest, at, false, parallel, progress)
+}
+
+// OpenToRestore is Open, and also keeps an archive's pruner from taking the moment away.
+func OpenToRestore(ctx context.Context, dest string, at *Moment, parallel int, progress *Progress) (*Backup, error) {
+	return open(ctx, dest, at, true, parallel, progress)
+}
+
+func open(ctx context.Context, dest string, at *Moment, pin bool, parallel int, progress *Progress) (*Backup, error) {
 	store, err := objects.Open(dest)
 	if err != nil {
 		return nil, err
@@ -44,7 +56,7 @@ func Open(ctx context.Context, dest string, at *Moment, parallel int, progress *
 	b.snapshots, err = readManifest(ctx, store, manifestName)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		err = b.findMark(ctx, store, at, parallel)
+		err = b.findMark(ctx, store, at, pin, parallel)
 	case err == nil && at != nil:
 		err = errors.New("--at needs --from, the addresses of the cluster that has the history since the backup")
 	case err == nil:
@@ -60,10 +72,15 @@ func Open(ctx context.Context, dest string, at *Moment, parallel int, progress *
 	return b, nil
 }
 
-// Close removes its temporary files.
-func (b *Backup) Close() { _ = os.RemoveAll(b.scratch) }
+// Close removes its temporary files, and its pin unless a restore was cut short.
+func (b *Backup) Close() {
+	_ = os.RemoveAll(b.scratch)
+	if b.unpin != nil && !b.restoring {
+		b.unpin()
+	}
+}
 
-func (b *Backup) findMark(ctx context.Context, store objects.Store, at *Moment, parallel int) error {
+func (b *Backup) findMark(ctx context.Context, store objects.Store, at *Moment, pin bool, parallel int) error {
 	c, err := listChain(ctx, store)
 	if err != nil {
 		return err
@@ -84,13 +101,18 @@ func (b *Backup) findMark(ctx context.Context, store objects.Store, at *Moment, 
 	if err != nil {
 		return err
 	}
+	if pin {
+		if err := b.pin(ctx, store, l.From); err != nil && !c.isNewestSet(ctx, kept[0], l) {
+			b.unpinned = err
+		}
+	}
 	if b.snapshots, err = readManifest(ctx, store, l.Snapshots); err != nil {
 		return err
 	}
 	if b.snapshots.Prefix != path.Dir(l.Snapshots)+"/" {
 		return fmt.Errorf("%s is that of other snapshots", store.Path(l.Snapshots))
 	}
-	b.Manifest = &l.Cluster
+	b.Manifest, l.Cluster.store = &l.Cluster, store
 	b.Files, b.AtMs, b.Stretch = make([]File, len(b.snapshots.Files)), name.DayMs, &l.Stretch
 	b.Stretch.Bundles, err = c.bundles(ctx, l, parallel)
 	return err
@@ -101,6 +123,11 @@ func (b *Backup) check(ctx context.Context, parallel int, progress *Progress) er
 	progress.Partitions.Store(int64(b.Partitions()))
 	if err := b.gather(ctx, parallel, progress); err != nil {
 		return err
+	}
+	if b.unpinned != nil {
+		if err := b.copySnapshots(ctx, parallel); err != nil {
+			return fmt.Errorf("the snapshots can be neither pinned (%w) nor copied: %w", b.unpinned, err)
+		}
 	}
 	return inParallel(ctx, parallel, b.partitions(), func(ctx context.Context, _, p int) error {
 		defer progress.Done.Add(1)
@@ -135,7 +162,7 @@ func (b *Backup) gather(ctx context.Context, parallel int, progress *Progress) e
 	for some := range slices.Chunk(b.Stretch.Bundles, parallel) {
 		pieces := make([][]piece, len(some))
 		err := inParallel(ctx, parallel, some, func(ctx context.Context, i int, stored bundle) (err error) {
-			pieces[i], err = stored.read(ctx, b.snapshots.store)
+			pieces[i], err = stored.read(ctx, b.store)
 			progress.Bytes.Add(stored.Bytes)
 			return err
 		})
@@ -144,7 +171,7 @@ func (b *Backup) gather(ctx context.Context, parallel int, progress *Progress) e
 		}
 		for i, stored := range some {
 			if err := b.apply(pieces[i]); err != nil {
-				return fmt.Errorf("%s: %w", b.snapshots.store.Path(stored.Name), err)
+				return fmt.Errorf("%s: %w", b.store.Path(stored.Name), err)
 			}
 		}
 	}

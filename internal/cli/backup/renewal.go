@@ -54,7 +54,7 @@ func (a *archiver) renew(ctx context.Context) error {
 	if err := a.refresh(ctx); err != nil {
 		return err
 	}
-	r := &renewal{writer: fmt.Sprintf("-%016x", rand.Uint64()), done: make(chan struct{})}
+	r := &renewal{writer: newSuffix(), done: make(chan struct{})}
 	if name == "" {
 		r.plan, err = a.newPlan(ctx)
 	} else {
@@ -81,10 +81,22 @@ func (a *archiver) openPlan(ctx context.Context) (string, error) {
 		case from <= a.head.From:
 			return "", nil
 		default:
-			return name, nil
+			if current, err := a.sinceRenewal(ctx, from-1); current || err != nil {
+				return name, err
+			}
 		}
 	}
 	return "", nil
+}
+
+// sinceRenewal reports whether there is a mark of some number that is no older than the head's set. A plan that follows
+// no such mark has lost a race to that set, and would renew nothing.
+func (a *archiver) sinceRenewal(ctx context.Context, number int64) (bool, error) {
+	forks, err := listPrefix(ctx, a.store, numbered(marksFolder, number))
+	return slices.ContainsFunc(forks, func(name string) bool {
+		n, finished := parseMarkName(marksFolder, name)
+		return finished && n.SteadyMs >= a.head.RenewedMs
+	}), err
 }
 
 func (p *plan) name() string { return numbered(plansFolder, p.From) + p.Set.ID.String() }
@@ -171,25 +183,25 @@ func (r *renewal) readShares(ctx context.Context, left map[int][]int, known map[
 
 func (r *renewal) takeShare(ctx context.Context, nodes *actives, number int, partitions []int) error {
 	set, s := r.Set.clone(), share{number, map[int]File{}}
-	suffix := fmt.Sprintf("-%016x", rand.Uint64())
-	for _, p := range partitions {
-		set.file(p).Suffix = suffix
-	}
+	files := &drafts{Store: set.store}
+	set.store = files
 	if err := nodes.snapshots(ctx, nodes.status.Load(), set, partitions); err != nil {
-		set.discard(ctx, partitions)
-		return err
+		return errors.Join(err, files.discard(ctx))
 	}
 	for _, p := range partitions {
 		s.Files[p] = *set.file(p)
 	}
-	return writeValue(ctx, set.store, fmt.Sprint(set.Prefix, sharesFolder, number, r.writer, suffix), blockfile.Label{Format: shareFormat}, set.Level, s)
+	return writeValue(ctx, set.store, fmt.Sprint(set.Prefix, sharesFolder, number, r.writer, newSuffix()), blockfile.Label{Format: shareFormat}, set.Level, s)
 }
 
-// checkRenewal makes sure that the marks since it began lead on from its snapshots.
+// checkRenewal makes sure that its snapshots are there, and that the marks since it began lead on from them.
 func (a *archiver) checkRenewal(ctx context.Context) error {
 	r := a.renewal
 	forks, err := readForks(ctx, a.store, r.From-1)
-	if err != nil && !errors.Is(err, blockfile.ErrCorrupt) {
+	if err == nil {
+		err = checkSet(ctx, a.store, r.manifestName())
+	}
+	if err != nil && !isLost(err) {
 		return err
 	}
 	unfit := cmp.Or(r.checkLineage(a.latest), err, r.follows(forks))
@@ -200,6 +212,9 @@ func (a *archiver) checkRenewal(ctx context.Context) error {
 }
 
 func (r *renewal) follows(marks []*link) error {
+	if len(marks) == 0 {
+		return fmt.Errorf("mark %d, after which the new snapshots began, is missing", r.From-1)
+	}
 	snapshots := r.Set.places()
 	for _, l := range marks {
 		for p, start := range l.Stretch.To {

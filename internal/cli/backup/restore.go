@@ -69,6 +69,7 @@ func Restore(ctx context.Context, c *client.Client, m *Backup, init admin.Init, 
 		return nil, err
 	}
 	m.setClock(&init)
+	m.restoring = true
 	if _, err := c.Create(ctx, init); err != nil {
 		return nil, err
 	}
@@ -114,6 +115,7 @@ func Restore(ctx context.Context, c *client.Client, m *Backup, init admin.Init, 
 	if err := m.checkKept(ctx, a, final); err != nil {
 		return nil, err
 	}
+	m.restoring = false
 	r, changed := &Restored{Status: final}, 0
 	for _, p := range all {
 		if loaded[p].Load() {

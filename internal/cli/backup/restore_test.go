@@ -52,7 +52,7 @@ func TestARestoreLoadsNothingIntoAClusterThatAnotherMade(t *testing.T) {
 
 func TestARestoreWaitsForNodesThatRestart(t *testing.T) {
 	dir := smallBackup(t)
-	m, _ := ReadManifest(dir)
+	m, _ := ReadManifest(t.Context(), dir)
 	var asked, told atomic.Int64
 	first := clienttest.Listen(t, "", func(q admin.Request) (any, error) {
 		switch {
@@ -80,7 +80,7 @@ func TestARestoreWaitsForNodesThatRestart(t *testing.T) {
 
 func TestARestoreCarriesOnWhenItsFirstNodeHasLostItsDisk(t *testing.T) {
 	dir := smallBackup(t)
-	m, _ := ReadManifest(dir)
+	m, _ := ReadManifest(t.Context(), dir)
 	for backup, ours := range map[string]bool{m.ID.String(): true, "another": false} {
 		var told atomic.Bool
 		empty := clienttest.Listen(t, "", func(q admin.Request) (any, error) {

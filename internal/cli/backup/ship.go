@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"time"
 
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cluster/admin"
@@ -160,9 +159,4 @@ func cutPiece(reply any, refused error, p int, at, to place) (next piece, end pl
 		next.Branches = s.Branches
 	}
 	return next, end, nil
-}
-
-// tidying returns a context in which to delete what a failed step has left, even if the step's own has ended.
-func tidying(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
 }

@@ -45,12 +45,12 @@ func Take(ctx context.Context, c *client.Client, dest string, o Options, progres
 	if err != nil {
 		return nil, err
 	}
-	k, m, out := newMarker(c, status, o.Parallel, progress), newManifest(store, status, began), &bundler{store: store}
+	k, m := newMarker(c, status, o.Parallel, progress), newManifest(store, status, began)
 	defer k.close()
-	err = m.fill(ctx, func() error {
+	return m, m.fill(ctx, func() error {
 		err := k.snapshots(ctx, status, m, m.partitions())
 		if err == nil && !o.SnapshotsOnly {
-			err = m.bringToMark(ctx, k, out)
+			err = m.bringToMark(ctx, k)
 		}
 		if err == nil {
 			err = m.noteLevel(ctx, c.Widened(status))
@@ -60,19 +60,14 @@ func Take(ctx context.Context, c *client.Client, dest string, o Options, progres
 		}
 		if err == nil && m.Stretch != nil && m.Level < format.Level4 {
 			err = m.merge(ctx, o.Parallel, progress)
-			out.discard(ctx)
 		}
 		return err
 	})
-	if err != nil {
-		out.discard(ctx)
-	}
-	return m, err
 }
 
 // bringToMark takes a mark, and stores the records between the snapshots and that. A partition that no longer has them is taken again.
-func (m *Manifest) bringToMark(ctx context.Context, k *marker, out *bundler) error {
-	out.prefix = m.Prefix + "records-"
+func (m *Manifest) bringToMark(ctx context.Context, k *marker) error {
+	out := &bundler{store: m.store, prefix: m.Prefix + "records-"}
 	for round := 1; ; round++ {
 		m.Began = time.Now()
 		s, err := k.ship(ctx, m.places(), out)
@@ -155,20 +150,21 @@ func (m *Manifest) fill(ctx context.Context, write func() error) error {
 	if err != nil {
 		return err
 	}
-	defer release()
+	files := &drafts{Store: m.store}
+	m.store = files
 	if err = write(); err == nil {
-		err = m.write(ctx, manifestName)
+		_ = files.discard(ctx, m.objects()...) // earlier tries, which only take room
+		err = ctx.Err()
+	}
+	if err == nil {
+		if err = m.write(ctx, manifestName); err != nil && m.Prefix != "" {
+			// The upload may still land, so the place must not pass to another backup.
+			return LeftoverError{fmt.Errorf("the backup's files are left in %s, since its manifest may have been stored: %w", m.store.Path(""), err)}
+		}
 	}
 	if err != nil {
-		m.discard(ctx, m.partitions())
+		return errors.Join(err, files.discard(ctx), release())
 	}
-	return err
-}
-
-func (m *Manifest) discard(ctx context.Context, partitions []int) {
-	ctx, cancel := tidying(ctx)
-	defer cancel()
-	for _, p := range partitions {
-		_ = m.store.Delete(ctx, m.fileName(p))
-	}
+	_ = release() // beside a manifest, a claim means nothing
+	return nil
 }

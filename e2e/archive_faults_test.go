@@ -1,0 +1,149 @@
+package e2e_test
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"example.com/baton/internal/cli/backup"
+	"example.com/baton/internal/cli/objects/buckettest"
+	"example.com/baton/internal/testing/testcluster"
+)
+
+func (d *depot) newestMarkMs(dest string) int64 {
+	b := succeeds(backup.Open(d.ctx, dest, nil, 8, new(backup.Progress)))(d.t)
+	b.Close()
+	return b.LatestMs
+}
+
+func TestAMarkIsDatedBeforeTheWritesThatItLacks(t *testing.T) {
+	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1})
+	node := redis.NewClient(&redis.Options{Addr: d.Addrs()[0]})
+	defer node.Close()
+	nowMs := func() int64 { return succeeds(node.Time(d.ctx).Result())(t).UnixMilli() }
+	d.must(node.Do(d.ctx, "BATON", "PAUSE", 7, 400).Err())
+	d.must(node.Do(d.ctx, "BATON", "RESUME", 7).Err())
+	d.set("seat", 1, 1, 16)
+	writtenMs := nowMs()
+	soon(t, "time has passed", func() bool { return nowMs() > writtenMs+10 })
+	mark := strings.Fields(succeeds(node.Do(d.ctx, "BATON", "BACKUP", 0, "MARK", 7).Text())(t))
+	if seq, ms := mark[2], mark[3]; seq != "0" || ms > fmt.Sprint(writtenMs) || ms < fmt.Sprint(writtenMs-time.Minute.Milliseconds()) {
+		t.Errorf("the mark has sequence %s and time %s, and the first write was acknowledged by %d", seq, ms, writtenMs)
+	}
+}
+
+func TestAnArchiveThatIsPutBackReportsOnlyMarksThatRestore(t *testing.T) {
+	// The store is copied just before one upload, and put back just before a later one.
+	for _, c := range []struct {
+		copyAt, backAt string
+		passed         int
+	}{{"/plans/", "/manifest", 0}, {"/partition-", "/manifest", 0}, {"/records/", "/marks/", 0}, {"/marks/", "/records/", 2}} {
+		t.Run(strings.Trim(c.copyAt, "/-"), func(t *testing.T) {
+			b := buckettest.Start(t)
+			d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1})
+			w := d.walk()
+			if c.backAt != "/manifest" {
+				d.archiveOnce(inBucket)
+			}
+			var mu sync.Mutex
+			var earlier map[string][]byte
+			var back atomic.Bool
+			b.Handle(func(r *buckettest.Request) {
+				mu.Lock()
+				defer mu.Unlock()
+				if earlier == nil && puts(r, c.copyAt) {
+					earlier = b.Objects()
+				} else if earlier != nil && puts(r, c.backAt) {
+					if c.passed--; c.passed == -1 {
+						b.PutBack(earlier)
+						back.Store(true)
+					}
+				}
+				r.Serve()
+			})
+			a := d.archive(inBucket)
+			soon(t, "the store is put back", back.Load)
+			least := w.now()
+			d.awaitMark()
+			a.kill()
+			d.must(w.stop())
+			wantOneMoment(t, least, inBucket)
+		})
+	}
+}
+
+func TestAnArchiveWithoutItsNewestMarkRefusesAnotherCluster(t *testing.T) {
+	d, dest := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1}), t.TempDir()
+	d.archiveOnce(dest)
+	d.archiveOnce(dest)
+	other := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1})
+	newest := strings.Replace(objectsIn(t, dest+"/newest")[0], "/newest/", "/marks/", 1)
+	for _, harm := range []func(string) error{func(path string) error { return os.Truncate(path, 20) }, os.Remove} {
+		d.must(harm(strings.TrimSuffix(newest, ".new")))
+		other.archive(dest).await("give another place")
+	}
+}
+
+func TestARestoreOutlastsItsMoment(t *testing.T) {
+	for _, way := range []string{"interrupted", "read-only"} {
+		t.Run(way, func(t *testing.T) {
+			b := buckettest.Start(t)
+			d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 2})
+			d.set("seat", 100, 100, 16)
+			d.archiveOnce(inBucket)
+			args, then, first := []string{"restore", inBucket, "--at", fmt.Sprint(d.newestMarkMs(inBucket))}, maps.Clone(d.saved), b.Objects()
+			d.set("seat", 100, 100, 16)
+			renewThrice := func() {
+				a := d.archive(inBucket, "--keep", "200ms")
+				soon(t, "three renewals", func() bool {
+					d.set("seat", 1, 1, 16)
+					return strings.Count(a.said(), "taking snapshots") > 3
+				})
+				a.kill()
+			}
+			if way == "read-only" { // with the moment's snapshots renewed, and not yet pruned
+				b.Handle(func(r *buckettest.Request) {
+					if puts(r, "pin-") || r.Method == http.MethodDelete && !strings.Contains(r.Name, "newest") {
+						r.Answer(buckettest.Refusal(http.StatusForbidden, "AccessDenied"))
+					} else {
+						r.Serve()
+					}
+				})
+				renewThrice()
+			}
+			r := newDepot(t, testcluster.Options{Nodes: 1, NoInit: true})
+			r.Node(0).Freeze()
+			restore := r.startLogged(args...)
+			restore.await("verified")
+			restore.freeze()
+			r.Node(0).Thaw()
+			b.Handle((*buckettest.Request).Serve)
+			renewThrice()
+			if way == "interrupted" {
+				restore.kill()
+				r.cli(args...)
+			} else {
+				for name := range b.Objects() {
+					if first[name] != nil && strings.Contains(name, "partition-") {
+						t.Fatalf("%s has not been pruned", name)
+					}
+				}
+				restore.thaw()
+				d.must(restore.Wait())
+			}
+			for key, value := range then {
+				if got := r.client.Get(r.ctx, key).Val(); got != value {
+					t.Fatalf("%s is %q, and not %q", key, got, value)
+				}
+			}
+		})
+	}
+}
