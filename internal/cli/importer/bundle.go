@@ -38,6 +38,7 @@ var spareBundles = sync.Pool{New: func() any { return new(bundle) }}
 // A bundler gathers a load's commands by slot, and sends each bundle as a transaction. That is one request and one record,
 // whose cost to the nodes is most of what a small key's would be. A slot keeps to one lane, so a key's parts stay in order.
 type bundler struct {
+	asides
 	ctx  context.Context
 	at   place   // of the commands that are added
 	last *bundle // that one was added to
@@ -53,7 +54,7 @@ type bundler struct {
 }
 
 func newBundler(ctx context.Context, group *errgroup.Group, j *job) *bundler {
-	b := &bundler{ctx: ctx, open: map[place]*bundle{}}
+	b := &bundler{asides: j.asides, ctx: ctx, open: map[place]*bundle{}}
 	for i := range b.lanes {
 		queue := make(chan []*bundle, 1)
 		b.lanes[i].queue = queue
@@ -103,6 +104,13 @@ func (b *bundler) Add(name string, args ...[]byte) {
 	b.held -= b.last.Bytes()
 	b.last.Add(name, args...)
 	b.held += b.last.Bytes()
+}
+
+// Commit starts a new bundle in a new batch. A lane takes that only if the last has succeeded.
+func (b *bundler) Commit(add func()) {
+	b.send(b.last)
+	b.pass(b.at.slot % lanes)
+	add()
 }
 
 func (b *bundler) sendOldest() { b.send(b.order.Front().Value.(*bundle)) }

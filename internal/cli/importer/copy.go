@@ -10,6 +10,7 @@ import (
 	"example.com/baton/client"
 	"example.com/baton/internal/cli/redisio"
 	"example.com/baton/internal/front/rdb"
+	"example.com/baton/internal/front/resp"
 )
 
 // A copy is newer than the stream, and a flush may lie in between. So it is read together with the source's offset, and
@@ -115,9 +116,17 @@ func (s *shard) writeCopies(offset int64) error {
 	}
 }
 
-// lane is a connection whose queue stays short, even within one large key.
+// asides names the keys under which a run builds large values. It is the run's id.
+type asides string
+
+func (id asides) Aside(key []byte) []byte {
+	return fmt.Appendf(nil, "baton:import:%s:{%d}", id, redisio.Tag(resp.Slot(key)))
+}
+
+// lane is a connection whose queue stays short, even within one large key. It sends nothing more once it has seen a refusal.
 type lane struct {
 	*redisio.Conn
+	asides
 	err           error
 	inTransaction bool // which a refusal must not leave open, since the connection is used again
 }
@@ -132,6 +141,13 @@ func (l *lane) Add(name string, args ...[]byte) {
 	}
 }
 
+func (l *lane) Commit(add func()) {
+	l.finish()
+	l.Add("MULTI")
+	add()
+	l.Add("EXEC")
+}
+
 func (l *lane) finish() {
 	if _, err := l.Finish(); err != nil && l.err == nil {
 		l.err = fmt.Errorf("write to the cluster: %w", err)
@@ -139,8 +155,8 @@ func (l *lane) finish() {
 }
 
 func (s *shard) putAll(keys []*staleKey) error {
-	l := &lane{Conn: s.to}
-	w := redisio.Writer{To: l, Alone: true}
+	l := &lane{Conn: s.to, asides: s.asides}
+	w := redisio.Writer{To: l, Stage: l}
 	for _, key := range keys {
 		switch err := s.put(&w, key.keyID, *key.copy); {
 		case isUnsupported(err):

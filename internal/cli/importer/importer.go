@@ -4,6 +4,7 @@ package importer
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -42,6 +43,7 @@ type Options struct {
 type job struct {
 	Options
 	target *target
+	asides asides
 
 	sealer   *wayback.Sealer // nil without Seal
 	unlocked error           // why Redis was not locked when the import was told to stop
@@ -53,7 +55,7 @@ type job struct {
 
 // Run returns a summary, or an error unless the cluster holds all of the source.
 func Run(ctx context.Context, opts Options) (summary string, err error) {
-	j := &job{Options: opts}
+	j := &job{Options: opts, asides: asides(rand.Text())}
 	if j.target, err = openTarget(ctx, opts); err != nil {
 		return "", err
 	}

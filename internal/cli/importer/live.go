@@ -52,8 +52,11 @@ func (j *job) replicate(stop context.Context) error {
 		group.Go(func() error { return s.run(ctx) })
 	}
 	group.Go(func() error {
-		defer cancel()
-		return w.run(ctx, stop)
+		err := w.run(ctx, stop)
+		if err == nil { // else the group stops the shards, once it has taken this error for the first
+			cancel()
+		}
+		return err
 	})
 	return group.Wait()
 }

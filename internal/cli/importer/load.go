@@ -68,6 +68,9 @@ func (j *job) load(stop context.Context, f *rdb.File, over bool, before func(*rd
 
 func (j *job) bundleKeys(b *bundler, f *rdb.File, over bool, before func(*rdb.Key) (redisio.Value, error), leave func(keyID, error)) error {
 	w := redisio.Writer{To: b}
+	if over {
+		w.Stage = b
+	}
 	for b.ctx.Err() == nil && j.nextKey(f) {
 		k := &f.Key
 		value, err := before(k)

@@ -68,8 +68,9 @@ type sourceError struct{ error }
 
 func (e sourceError) Unwrap() error { return e.error }
 
+// run follows the source until ctx ends. It finishes the batch or the copies that it is writing then.
 func (s *shard) run(ctx context.Context) (err error) {
-	if s.to, err = s.target.dial(ctx); err != nil {
+	if s.to, err = s.target.dial(context.WithoutCancel(ctx)); err != nil {
 		return err
 	}
 	defer s.to.Close()
@@ -84,10 +85,12 @@ func (s *shard) run(ctx context.Context) (err error) {
 		err := s.follow(ctx, linking, p)
 		hangUp()
 		switch {
-		case ctx.Err() != nil:
-			return nil
+		case ctx.Err() != nil && !s.whole:
+			return errStopped
 		case !errors.As(err, new(sourceError)) || lasting(err) || errors.Is(err, errSpool):
 			return fmt.Errorf("follow %s: %w", p.Addr, err)
+		case ctx.Err() != nil:
+			return nil
 		case err.Error() != said || s.offset != before:
 			said = err.Error()
 			s.Log.Warn("the link to the source is down", "source", p.Addr, "cause", err)
@@ -151,7 +154,7 @@ func (s *shard) follow(ctx, linking context.Context, p redisio.Primary) (err err
 	s.mu.Unlock()
 	s.noteApplied()
 	acknowledge()
-	return s.replayAll(stream)
+	return s.replayAll(ctx, stream)
 }
 
 // noteApplied moves applied up to the stream, or to the first write whose key has yet to be copied.
@@ -274,12 +277,12 @@ func (c cutOff) Read(b []byte) (n int, err error) {
 }
 
 // replayAll applies whatever has arrived as one batch, again and again.
-func (s *shard) replayAll(stream io.Reader) error {
+func (s *shard) replayAll(ctx context.Context, stream io.Reader) error {
 	const readBytes = 512 << 10
 	parser := resp.Parser{Limits: resp.Limits{Args: math.MaxInt32, ArgBytes: math.MaxInt32, RequestBytes: math.MaxInt, InlineBytes: 1}}
 	for buf := make([]byte, 0, readBytes); ; {
 		n, err := stream.Read(buf[len(buf):cap(buf)]) // nothing, if the spool is woken
-		if err != nil {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return sourceError{err}
 		}
 		rest, b := buf[:len(buf)+n], batch{shard: s}

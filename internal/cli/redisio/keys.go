@@ -130,11 +130,19 @@ type Commands interface {
 	Add(name string, args ...[]byte)
 }
 
+// A Stage is Baton, taking commands that may be cut off or refused at any point.
+type Stage interface {
+	// Aside returns a name that is not in use, in a key's slot.
+	Aside(key []byte) []byte
+	// Commit sends the commands that add adds as one transaction, and only once all earlier ones have succeeded.
+	Commit(add func())
+}
+
 // Writer turns values into commands that Redis and Baton both take.
 type Writer struct {
 	To Commands
-	// Alone says that To is in no transaction or script. A key is then deleted in one with its first part, and stays if that is refused.
-	Alone bool
+	// Stage keeps a key's old value until the new one is whole. It is nil if there is no old value, or To is one script.
+	Stage Stage
 
 	items   []rdb.Item
 	bytes   int // in items
@@ -149,24 +157,21 @@ var (
 	adders = [...]string{record.Hash: "HSET", record.Set: "SADD", record.SortedSet: "ZADD", record.List: "RPUSH"}
 )
 
-// Put replaces a key. A small value takes one command. A large one comes in parts, and gets its deadline
-// last, lest it expire half made. If the value cannot be read whole, the key is deleted.
+// Put replaces a key. A small value takes one command, and a large one comes in parts. If the value is one that Baton
+// cannot hold, the key is deleted.
 func (w *Writer) Put(key []byte, v Value, deadline int64) error {
-	t, inParts, fits := v.Type(), false, true
+	t, fits := v.Type(), true
 	if t == record.Timeline {
 		return w.putTimeline(key, v, deadline)
 	}
 	w.items, w.bytes = w.items[:0], 0
+	var parts *draft
 	nextPart := func() {
-		if !inParts && w.Alone && w.bytes+len(w.items)*len(key) < MaxCommandBytes/4 { // each deadline repeats its key and field
-			w.To.Add("MULTI")
-			defer w.To.Add("EXEC")
+		if parts == nil {
+			parts = w.begin(key, t)
 		}
-		if !inParts {
-			w.To.Add("DEL", key)
-		}
-		w.Grow(key, t, w.items)
-		w.items, w.bytes, inParts = w.items[:0], 0, true
+		w.Grow(parts.name, t, w.items)
+		w.items, w.bytes = w.items[:0], 0
 	}
 	timed := false
 	err := v.Each(func(it rdb.Item) bool {
@@ -182,25 +187,26 @@ func (w *Writer) Put(key []byte, v Value, deadline int64) error {
 		err = rdb.Unsupported("a field whose name and value take over 31 MiB")
 	}
 	switch {
-	case err != nil || len(w.items) == 0:
+	case err != nil:
+		w.abandon(key, parts, err)
+	case len(w.items) == 0:
 		w.To.Add("DEL", key)
 	case t == record.String && deadline == 0:
 		w.To.Add("SET", key, w.items[0].Name)
 	case t == record.String:
 		w.To.Add("SET", key, w.items[0].Name, wordPXAT, Number(deadline))
-	case !inParts && !timed && w.bytes <= partBytes:
-		w.restore(key, t, w.items, deadline)
+	case parts == nil && w.bytes <= partBytes && (!timed || w.Stage != nil): // Redis refuses a timed payload
+		w.restore(key, t, w.items, timed, deadline)
 	default:
-		if nextPart(); deadline != 0 {
-			w.To.Add("PEXPIREAT", key, Number(deadline))
-		}
+		nextPart()
+		parts.finish(deadline)
 	}
 	clear(w.items)
 	return err
 }
 
-func (w *Writer) restore(key []byte, t record.Type, items []rdb.Item, deadline int64) {
-	b := rdb.Build(w.payload[:0], t, len(items), false)
+func (w *Writer) restore(key []byte, t record.Type, items []rdb.Item, timed bool, deadline int64) {
+	b := rdb.Build(w.payload[:0], t, len(items), timed)
 	for _, it := range items {
 		b.Add(it)
 	}

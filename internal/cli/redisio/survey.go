@@ -24,11 +24,12 @@ type Redis struct {
 	login client.Login
 	swap  Swap
 
-	mu      sync.Mutex
-	addrs   []string // those that were given, and then those that they named
-	given   int
-	conns   map[string]*Conn
-	members members
+	mu       sync.Mutex
+	addrs    []string // those that were given, and then those that they named
+	given    int
+	conns    map[string]*Conn
+	members  members
+	answered []string // the addresses of the members in the latest survey
 }
 
 // Swap says which database of Baton's stands for Redis's database 0.
@@ -155,6 +156,7 @@ func (r *Redis) Survey(ctx context.Context) (Primaries, error) {
 	var found Primaries
 	var failures []error
 	var strangers []*server
+	r.answered = nil
 	for asked := 0; asked < len(r.addrs); {
 		servers, errs := r.ask(ctx, r.addrs[asked:])
 		asked, failures, strangers = len(r.addrs), append(failures, errs...), append(strangers, servers...)
@@ -164,6 +166,7 @@ func (r *Redis) Survey(ctx context.Context) (Primaries, error) {
 				if !r.members.admit(s) {
 					return false
 				}
+				r.answered = append(r.answered, s.Addr)
 				if s.isPrimary && s.Slots.First() >= 0 && !slices.ContainsFunc(found, func(p Primary) bool { return p.RunID == s.RunID }) {
 					found = append(found, s.Primary)
 				}
@@ -193,6 +196,13 @@ func (r *Redis) Survey(ctx context.Context) (Primaries, error) {
 		r.members.settled, r.members.primary = true, found[0]
 	}
 	return found, err
+}
+
+// Servers returns the addresses of the primaries and replicas that answered the latest survey.
+func (r *Redis) Servers() []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.answered
 }
 
 // ask returns what the servers at some addresses say, in order, and why the others did not.
@@ -291,6 +301,12 @@ func major(version string) int64 {
 	return number(text)
 }
 
+// Since reports whether the server is a Redis of some version or a later one. Valkey calls itself Redis 7.2.
+func (i Info) Since(first, second int64) bool {
+	before, after, _ := strings.Cut(i["redis_version"], ".")
+	return slices.Compare([]int64{number(before), major(after)}, []int64{first, second}) >= 0
+}
+
 func describe(c *Conn) (*server, error) {
 	reply, err := c.Call("INFO")
 	if err != nil {
@@ -299,7 +315,7 @@ func describe(c *Conn) (*server, error) {
 	info := ParseInfo(reply)
 	s := &server{isPrimary: info["role"] == "master", Primary: Primary{
 		Addr: c.Addr, Cluster: info["cluster_enabled"] == "1", Slots: new(SlotSet), Stream: info["master_replid"], Offset: info.Int("master_repl_offset"),
-		Keys: map[int]int64{}, Rough: major(info["redis_version"]) < 7, RunID: info["run_id"],
+		Keys: map[int]int64{}, Rough: !info.Since(7, 0), RunID: info["run_id"],
 		Stopping: info["shutdown_in_milliseconds"] != "", ForkedFrom: info["master_replid2"], forkedAt: info.Int("second_repl_offset"),
 	}}
 	if s.Stream == "" {

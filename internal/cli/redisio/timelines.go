@@ -52,20 +52,25 @@ func (w *Writer) Step(key []byte, step [][]byte) {
 // putTimeline is Put. It holds the whole value, since what comes last in it decides what is to be written first.
 func (w *Writer) putTimeline(key []byte, v Value, deadline int64) error {
 	var items []rdb.Item
-	bytes := 0
+	bytes, portable := 0, true
 	err := v.Each(func(it rdb.Item) bool {
 		items, bytes = append(items, it), bytes+len(it.Name)+len(it.Value)
+		if r := it.Row(); r.Kind == timeline.Entry {
+			for s := range r.Fields.All() {
+				portable = portable && rdb.Portable(s)
+			}
+		}
 		return true
 	})
 	switch {
 	case err != nil:
-		w.To.Add("DEL", key)
-	case bytes <= partBytes:
-		w.restore(key, record.Timeline, items, deadline)
+		w.abandon(key, nil, err)
+	case bytes <= partBytes && portable:
+		w.restore(key, record.Timeline, items, false, deadline)
 	default:
-		if w.buildTimeline(key, items); deadline != 0 {
-			w.To.Add("PEXPIREAT", key, Number(deadline))
-		}
+		rows := w.begin(key, record.Timeline)
+		w.buildTimeline(rows.name, items)
+		rows.finish(deadline)
 	}
 	return err
 }
@@ -88,7 +93,6 @@ func (w *Writer) buildTimeline(key []byte, items []rdb.Item) {
 		}
 	}
 	deleted := slices.SortedFunc(maps.Keys(standIns), timeline.ID.Compare)
-	w.To.Add("DEL", key)
 	w.addEntries(key, entries, deleted)
 	for _, r := range readers {
 		w.Step(key, r.Step(false))

@@ -34,6 +34,7 @@ func (f *follower) admit(ctx context.Context, events []changes.Event) error {
 		if err := f.vetChanges(e); err != nil {
 			return err
 		}
+		f.noteCleared(e.Partition, e.Resume)
 	}
 	if err := f.requireNoPlaces(anew); err != nil {
 		return err
@@ -66,20 +67,6 @@ func (f *follower) vetBranches(ctx context.Context, events []changes.Event) erro
 	return f.vet(ctx, branches...)
 }
 
-// vetCopies is vetBranches for keys that were copied, which are ahead of their streams.
-func (f *follower) vetCopies(ctx context.Context, copied map[*task][][]byte) error {
-	for t := range copied {
-		b := branch{t.partition, t.copiedOn}
-		if f.vetted[b] {
-			continue
-		}
-		if err := f.vet(ctx, b); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func (f *follower) vet(ctx context.Context, branches ...branch) error {
 	f.cluster.hangUp()
 	if err := f.cluster.refresh(ctx, f.cluster.nodes.Status); err != nil {
@@ -110,13 +97,22 @@ func (f *follower) checkLineage() error {
 }
 
 func (f *follower) vetChanges(e *changes.Event) error {
+	if err := f.checkUnreplaced(e); err != nil {
+		return err
+	}
+	for i := range e.Changes {
+		if c := &e.Changes[i]; c.Op != changes.OpClear && f.seal.leavesOut(e.Database, c.Key) {
+			return ending(fmt.Sprintf("the cluster now has a key %.200q, which would replace one that the import left out", c.Key))
+		}
+	}
+	return nil
+}
+
+func (f *follower) checkUnreplaced(e *changes.Event) error {
 	sealedAt := f.seal.Start[e.Partition].Seq
 	for i := range e.Changes {
-		switch c := &e.Changes[i]; {
-		case c.Op == changes.OpTouch && !c.Last && redisio.SignsReplacement(c.DeadlineMs) && c.Seq > sealedAt:
+		if c := &e.Changes[i]; c.Op == changes.OpTouch && !c.Last && redisio.SignsReplacement(c.DeadlineMs) && c.Seq > sealedAt {
 			return ending("`baton import --replace` has deleted the cluster's keys")
-		case c.Op != changes.OpClear && f.seal.leavesOut(e.Database, c.Key):
-			return ending(fmt.Sprintf("the cluster now has a key %.200q, which would replace one that the import left out", c.Key))
 		}
 	}
 	return nil

@@ -158,13 +158,15 @@ func (f *follower) apply(ctx context.Context, steps []step) error {
 	return nil
 }
 
-// attempt runs each task's script. It leaves in tasks those that lacked keys, with copies of the keys.
+// attempt runs the scripts of some tasks, or else gives them copies of the keys that they lack. It removes those that are done.
+// Copies are read and written before all else, since another group's script may delete the name that a key had before.
 func (f *follower) attempt(ctx context.Context, tasks map[group]*task, batch string) error {
 	type call struct {
 		*task
-		next *marker
+		script *script
+		next   *marker
 	}
-	var calls []call
+	var calls, withCopies []call
 	wanted := map[*task][][]byte{}
 	for g, t := range tasks {
 		s, next, stale, err := t.plan(f.markers[g], batch)
@@ -173,10 +175,20 @@ func (f *follower) attempt(ctx context.Context, tasks map[group]*task, batch str
 			return backoff.Permanent(err)
 		case len(stale) > 0:
 			wanted[t] = stale
+		case len(t.copies) > 0:
+			withCopies = append(withCopies, call{t, s, next})
 		default:
-			f.call(g, s, f.markers[g].text, next.text)
-			calls = append(calls, call{t, next})
+			calls = append(calls, call{t, s, next})
 		}
+	}
+	if len(wanted) > 0 {
+		return f.copyKeys(ctx, wanted)
+	}
+	if len(withCopies) > 0 {
+		calls = withCopies
+	}
+	for _, c := range calls {
+		f.call(c.group, c.script, f.markers[c.group].text, c.next.text)
 	}
 	f.sendAll()
 	for _, c := range calls {
@@ -190,11 +202,5 @@ func (f *follower) attempt(ctx context.Context, tasks map[group]*task, batch str
 			delete(tasks, c.group)
 		}
 	}
-	if len(wanted) == 0 {
-		return nil
-	}
-	if err := f.cluster.copyKeys(ctx, wanted); err != nil {
-		return err
-	}
-	return f.vetCopies(ctx, wanted)
+	return f.copyKeys(ctx, wanted)
 }

@@ -73,16 +73,6 @@ local function splice(key, index, remove, first, last)
   end
 end
 
--- Redis's PFCOUNT keeps its result in the HyperLogLog, even under the lock. The cluster's does not, so its patches need
--- not mark that stale. Only the dense form is patched.
-local denseMagic, denseBytes, staleBit = 'HYLL\0', 12304, 120
-
-local function voidCount(key)
-  if redis.call('STRLEN', key) == denseBytes and redis.call('GETRANGE', key, 0, #denseMagic - 1) == denseMagic then
-    redis.call('SETBIT', key, staleBit, 1)
-  end
-end
-
 local missing, at = {}, 3
 while at <= #ARGV do
   local last, step, key = at + ARGV[at], ARGV[at + 1], ARGV[at + 2]
@@ -90,6 +80,8 @@ while at <= #ARGV do
   if step == 'need-key' then
     local found, wanted = redis.call('TYPE', key).ok, ARGV[last]
     if found == 'none' or wanted ~= 'none' and found ~= wanted then missing[#missing + 1] = key end
+  elseif step == 'need-bytes' then -- a HyperLogLog's differ by server, and even PFCOUNT changes Redis's
+    if redis.pcall('GETRANGE', key, 0, 3) == 'HYLL' then missing[#missing + 1] = key end
   elseif step == 'need-field' then
     if redis.pcall('HEXISTS', key, ARGV[last]) ~= 1 then missing[#missing + 1] = key end
   elseif step == 'need-entry' then
@@ -104,8 +96,6 @@ while at <= #ARGV do
   elseif step == 'group' then
     local place = {key, ARGV[at + 3], ARGV[at + 4], 'ENTRIESREAD', ARGV[last]}
     if redis.pcall('XGROUP', 'SETID', unpack(place)).err then redis.call('XGROUP', 'CREATE', unpack(place)) end
-  elseif step == 'void-count' then
-    voidCount(key)
   elseif step == 'splice' then
     splice(key, tonumber(ARGV[at + 3]), tonumber(ARGV[at + 4]), at + 5, last)
   else

@@ -42,6 +42,10 @@ const (
 	errSealGone = ending("the seal has been deleted, or Redis has lost it in a failover or a restart")
 )
 
+func errTrimmed(partition int) error {
+	return ending(fmt.Sprintf("the cluster no longer has the changes of partition %d that come next, as after a trim", partition))
+}
+
 // ledger is for adding a command about the ledger, which is in Redis's own database 0.
 func (l *links) ledger() *redisio.Conn {
 	return l.connOf(group{l.redis.Swap().Database, resp.Slot([]byte(redisio.SealKey))})
@@ -159,7 +163,7 @@ func (f *follower) requireNoPlaces(partitions map[int]bool) error {
 		case known[p] == nil || known[p].Position.Seq < at.Position.Seq:
 			return errOvertaken
 		default:
-			return ending(fmt.Sprintf("the cluster no longer has the changes of partition %d that come next, as after a trim", p))
+			return errTrimmed(p)
 		}
 	}
 	return nil

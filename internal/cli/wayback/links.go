@@ -7,13 +7,11 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"example.com/baton/client"
 	cli "example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cli/redisio"
-	"example.com/baton/internal/front/resp"
 )
 
 const (
@@ -121,20 +119,9 @@ func (l *links) finishAll() error {
 	return nil
 }
 
-// slotTags has for each slot the least number that hashes to it.
-var slotTags = sync.OnceValue(func() (tags []int) {
-	tags = make([]int, client.Slots)
-	for n, left := 1, len(tags); left > 0; n++ {
-		if slot := resp.Slot(strconv.AppendInt(nil, int64(n), 10)); tags[slot] == 0 {
-			tags[slot], left = n, left-1
-		}
-	}
-	return tags
-})
-
 func (l *links) markerKey(g group) []byte {
 	if l.sharded {
-		return fmt.Appendf(nil, "%s%s:{%d}", redisio.OwnPrefix, l.sealID, slotTags()[g.number])
+		return fmt.Appendf(nil, "%s%s:{%d}", redisio.OwnPrefix, l.sealID, redisio.Tag(g.number))
 	}
 	return fmt.Appendf(nil, "%s%s:%d", redisio.OwnPrefix, l.sealID, g.number)
 }

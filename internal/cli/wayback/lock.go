@@ -12,7 +12,7 @@ import (
 	"example.com/baton/internal/cli/redisio"
 )
 
-// The lock is the operator's work: on each server, one user alone may write, and nothing is evicted. The way back only looks.
+// The lock is the operator's work: on each server, one user alone may write, and nothing is evicted. See also defaultuser.go.
 
 // An unlocked says how a server is open to changes from elsewhere.
 type unlocked string
@@ -59,7 +59,7 @@ func (l *links) checkLock() (looks, error) {
 func checkWaiters(c *redisio.Conn) error {
 	reply, err := c.Call("INFO")
 	info := redisio.ParseInfo(reply)
-	if version := info["redis_version"]; info.Int("blocked_clients") > 0 && (strings.HasPrefix(version, "6.") || strings.HasPrefix(version, "7.0.")) {
+	if info.Int("blocked_clients") > 0 && !info.Since(7, 2) {
 		return fmt.Errorf("a client is blocked on %s, and may yet pop an element: end it with CLIENT KILL", c.Addr)
 	}
 	return err
@@ -76,7 +76,8 @@ func checkWriters(c *redisio.Conn) error {
 var errSharedUser = errors.New("the way back needs a user of its own in Redis, and the default user is everyone's: " +
 	"make one with ACL SETUSER, and name it as in redis://USER@HOST")
 
-// otherWriters lists the users that may write, besides the connection's own. One that is off counts, since its connections stay open.
+// otherWriters lists the users that may write, besides the connection's own. One that is off counts, since its
+// connections stay open, unless it is the default user, whose connections a Sealer closes.
 func otherWriters(c *redisio.Conn) (users []string, _ error) {
 	self, err := c.Call("ACL", "WHOAMI")
 	if err != nil {
@@ -105,7 +106,7 @@ func otherWriters(c *redisio.Conn) (users []string, _ error) {
 		switch isSelf, writes := user == string(redisio.Bytes(self)), mayWrite(rules, categories); {
 		case isSelf && !writes:
 			return nil, fmt.Errorf("the way back's own user %q may not write to %s", user, c.Addr)
-		case !isSelf && writes:
+		case !isSelf && writes && (user != "default" || !isOff(rules)):
 			users = append(users, user)
 		}
 	}

@@ -28,7 +28,7 @@ type script struct {
 type edit struct {
 	replaced    bool // so it does not matter what Redis had
 	needed      bool // the script checks that Redis has it
-	overwritten bool
+	overwritten bool // and that it has the same bytes there
 	touched     bool
 	deadline    int64
 	fields      map[string]*fieldEdit
@@ -140,7 +140,9 @@ func (s *script) change(w *redisio.Writer, c *changes.Change) {
 	case c.Op == changes.OpTouch:
 		e.touched, e.deadline = true, c.DeadlineMs
 	case c.Op == changes.OpOverwrite:
-		e.overwritten = true
+		if !e.replaced && !e.overwritten {
+			e.overwritten, s.needs = true, appendStep(s.needs, "need-bytes", c.Key)
+		}
 		s.Add("SETRANGE", c.Key, index, c.Value)
 	case c.Op == changes.OpCut:
 		s.Add("ZREMRANGEBYRANK", c.Key, index, redisio.Number(int64(c.Index+c.Remove-1)))
@@ -197,9 +199,6 @@ func (s *script) finish(w *redisio.Writer) {
 	fields, one := []byte("FIELDS"), []byte("1")
 	for _, key := range s.keys {
 		e := s.edits[string(key)]
-		if e.overwritten {
-			s.Add("void-count", key)
-		}
 		var members []changes.Member
 		for name, f := range e.fields {
 			if f.patched {

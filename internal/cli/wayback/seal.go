@@ -2,6 +2,7 @@ package wayback
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -88,17 +89,17 @@ func (s *Sealer) checkFree() error {
 	return nil
 }
 
-// CheckLock fails unless only this user may write to Redis, and Redis evicts nothing.
+// CheckLock fails unless only this user may write to Redis, Redis evicts nothing, and its data would outlast a restart.
 func (s *Sealer) CheckLock(ctx context.Context) (err error) {
 	if s.seal.Looks, err = s.lookAfresh(ctx); err != nil {
 		return err
 	}
 	for _, c := range s.conns {
-		if err := checkWaiters(c); err != nil {
+		if err := cmp.Or(shutOutDefault(c), checkWaiters(c)); err != nil {
 			return err
 		}
 	}
-	return nil
+	return s.checkRestarts(ctx)
 }
 
 func (s *Sealer) lookAfresh(ctx context.Context) (looks, error) {
@@ -107,16 +108,15 @@ func (s *Sealer) lookAfresh(ctx context.Context) (looks, error) {
 	}
 	seen, err := s.checkLock()
 	if errors.As(err, new(unlocked)) {
-		err = fmt.Errorf("%w: on each server, run ACL SETUSER USER -@write for every other user, "+
-			"and CONFIG SET maxmemory-policy noeviction", err)
+		err = fmt.Errorf("%w: on each server, run %s; ACL SETUSER USER -@write for every other user; "+
+			"and CONFIG SET maxmemory-policy noeviction", err, howToLockDefault)
 	}
 	return seen, err
 }
 
 func (s *Sealer) streams() changes.Config {
-	cfg := s.cfg
-	cfg.From, cfg.Name, cfg.Partitions, cfg.Cluster = changes.Now, "", nil, s.cluster.status.Cluster
-	cfg.RedisStreams = true
+	cfg := nameless(s.cfg, s.cluster)
+	cfg.From, cfg.RedisStreams = changes.Now, true
 	return cfg
 }
 

@@ -54,6 +54,9 @@ func (f *follower) takeOver(ctx context.Context) error {
 		f.noteEnding(err)
 		return err
 	}
+	if err := f.checkRestarts(ctx); err != nil {
+		return err
+	}
 	return f.bindPrefixes()
 }
 

@@ -67,6 +67,7 @@ type follower struct {
 	places  map[int]*place    // likewise, by partition
 	fills   map[int]int64     // of the snapshots that it is applying
 	vetted  map[branch]bool   // those that are known to follow no loss
+	cleared changes.Positions // up to which the streams are known to have no import's deletions
 	tally   tally
 }
 
@@ -147,15 +148,26 @@ func (f *follower) follow(ctx context.Context) error {
 	}
 }
 
+func (f *follower) streams() changes.Config {
+	cfg := f.Config
+	cfg.From, cfg.Resync, cfg.RedisStreams = changes.Snapshot, false, true
+	cfg.Accept = []changes.Op{changes.OpOverwrite, changes.OpCut, changes.OpTouchFields, changes.OpRename}
+	return cfg
+}
+
+// nameless is for reading a cluster's streams without moving the way back's name.
+func nameless(cfg changes.Config, cluster *clusterReader) changes.Config {
+	cfg.Name, cfg.Partitions, cfg.Cluster = "", nil, cluster.status.Cluster
+	return cfg
+}
+
 func (f *follower) open(ctx context.Context) (*changes.Consumer, error) {
 	f.places, f.fills, f.vetted = map[int]*place{}, map[int]int64{}, map[branch]bool{}
 	if err := f.persist(ctx, func() error { return f.loadPlaces(f.cluster.partitionsOf(f.Databases)) }); err != nil {
 		return nil, err
 	}
-	cfg := f.Config
-	cfg.From, cfg.Positions, cfg.Resync = changes.Snapshot, changes.Positions{}, false
-	cfg.Accept = []changes.Op{changes.OpOverwrite, changes.OpCut, changes.OpTouchFields, changes.OpRename}
-	cfg.RedisStreams = true
+	cfg := f.streams()
+	cfg.Positions, f.cleared = changes.Positions{}, changes.Positions{}
 	cfg.ChecksPositions = true // see admit
 	for p, at := range f.places {
 		cfg.Positions[p], f.vetted[branch{p, at.Position.Branch}] = at.Position, true

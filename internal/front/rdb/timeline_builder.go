@@ -151,7 +151,16 @@ func appendPackedInts(b []byte, numbers ...int64) []byte {
 	return b
 }
 
-// appendPackedString gives a length that is all ones a byte too many, as Redis does (see skipBackLength).
+// Portable reports whether every server can read a timeline's payload that has a string in an entry. A listpack repeats
+// each string's length behind it. Where that is all ones, servers before Valkey 9.1 and Redis 8.8 may give it a byte more
+// than those two do, and either kind loses its place in the other's, and crashes.
+func Portable(s []byte) bool {
+	const formBytes = 5
+	length := formBytes + len(s)
+	return length != 1<<14-1 && length != 1<<21-1 // the next is past timeline.MaxEntryBytes
+}
+
+// appendPackedString writes for the later servers: see Portable.
 func appendPackedString(b, s []byte) []byte {
 	start := len(b)
 	switch n := len(s); {
@@ -165,9 +174,6 @@ func appendPackedString(b, s []byte) []byte {
 	b = host.AppendLong(b, s)
 	length := uint(len(b) - start)
 	size := (bits.Len(length) + 6) / 7
-	if length > 127 {
-		size = (bits.Len(length+1) + 6) / 7
-	}
 	b = append(b, byte(length>>(7*(size-1))))
 	for i := size - 2; i >= 0; i-- {
 		b = append(b, 0x80|byte(length>>(7*i)))

@@ -1,0 +1,115 @@
+//go:build interop
+
+package e2e_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"example.com/baton/internal/testing/testcluster/wire"
+)
+
+func (m *move) pushMany(c *redis.Client, key string, thousands int) {
+	for range thousands {
+		m.do(c, "RPUSH "+key+strings.Repeat(" "+strings.Repeat("x", 60), 1000))
+	}
+}
+
+func (m *move) save(s source) (path string) {
+	m.do(s.client, "SAVE")
+	return filepath.Join(s.client.ConfigGet(m.ctx, "dir").Val()["dir"], "dump.rdb")
+}
+
+func TestAnImportThatEndsDuringACopyLeavesTheKeyWhole(t *testing.T) {
+	const length = 600_000 // too much for one record
+	m := newMove(t)
+	app := m.baton(0)
+	for _, end := range []string{"a kill", "a flush"} {
+		s := m.source()
+		m.pushMany(s.client, "queue", length/1000)
+		importing := m.importing(s)
+		keys := app.DBSize(m.ctx).Val()
+		m.do(s.client, "SORT queue BY nosort STORE queue", "LSET queue 0 copied") // Baton lacks SORT
+		for app.DBSize(m.ctx).Val() == keys && succeeds(app.LIndex(m.ctx, "queue", 0).Result())(t) != "copied" {
+		}
+		if end == "a kill" {
+			importing.signal(syscall.SIGKILL)
+			importing.fails("")
+		} else {
+			m.do(s.client, "FLUSHALL")
+			if importing.fails("before deleting anything"); app.DBSize(m.ctx).Val() != keys {
+				t.Errorf("it has left %q", app.Keys(m.ctx, "*").Val())
+			}
+		}
+		if n := app.LLen(m.ctx, "queue").Val(); n != length {
+			t.Errorf("after %s, %d elements are left", end, n)
+		}
+	}
+}
+
+func TestAValueThatIsRefusedHalfwayReplacesNothing(t *testing.T) {
+	m := newMove(t)
+	app, first, s := m.baton(1), m.source(), m.source()
+	m.do(app, "SET first 1")
+	m.cli("limit", "1", "1MiB")
+	wantOld := func(when string) {
+		if got := app.LRange(m.ctx, "queue", 0, 1).Val(); fmt.Sprint(got) != "[old]" {
+			t.Errorf("after %s, the list starts with %q", when, got)
+		}
+	}
+	m.do(s.client, "RPUSH queue old")
+	importing := m.following([]string{"import", "--as-database", "1", "--replace", s.url})
+	m.do(s.client, "SET part "+strings.Repeat("x", 2000), "RPUSH many"+strings.Repeat(" art", 20_000), "SORT many BY nosort GET p* STORE queue")
+	importing.fails("OOM")
+	wantOld("a copy")
+
+	m.do(first.client, "RPUSH queue old")
+	m.do(app, "FLUSHDB")
+	m.refuses("OOM", "import", "--as-database", "1", m.save(first), m.save(s))
+	wantOld("a later file")
+}
+
+func TestTheWayBackPatchesNoHyperLogLog(t *testing.T) {
+	m := newMove(t)
+	s, app := m.source("--hll-sparse-max-bytes", "10000"), m.baton(0)
+	count := func(c *redis.Client, from, to int) {
+		var elements []any
+		for n := from; n < to; n++ {
+			elements = append(elements, n)
+		}
+		m.must(c.PFAdd(m.ctx, "visitors", elements...).Err())
+	}
+	count(s.client, 0, 3000) // sparse
+	count(app, 0, 3000)      // dense
+	m.lock(s.client)
+	m.says("is sealed", "import", "--verify", "--seal", s.url)
+	for n := 3000; n < 3020; n++ {
+		count(app, n, n+1)
+	}
+	m.cli(untilNow(wayBack("back", s.url))...)
+	m.wantSame("after the way back", m.contents(s.client), m.contents(app))
+}
+
+func TestTheWayBackCopiesNothingFromBeyondAnImport(t *testing.T) {
+	for _, database := range []int{0, 3} {
+		m := newMove(t)
+		s, app := m.source(), m.baton(database)
+		back := m.cutOver(s)
+		c := wire.Dial(t, m.gateway, 2)
+		c.Do("SELECT", fmt.Sprint(database))
+		fillLarge(c, "list", "{k}old")
+		m.cli(back...)
+		m.do(app, "RENAME {k}old {k}new")
+		m.fill(app, "{k}later", 100, 500_000) // more than the way back reads ahead
+		m.cli("import", "--replace", m.save(m.source()))
+		m.refuses("import --replace", back...)
+		if m.dial(s.Addr, redisPassword, database).Exists(m.ctx, "{k}old", "{k}new").Val() != 1 {
+			t.Errorf("Redis has lost the list in database %d", database)
+		}
+	}
+}

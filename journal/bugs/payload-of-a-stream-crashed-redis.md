@@ -1,0 +1,13 @@
+# The payload of a Redis stream crashed Valkey and Redis
+
+**Found by** an independent tester of the types (a model).
+
+**How it showed.** With a value of 16,378 bytes, a read after `RESTORE` or the way back crashed Valkey 9.1 and Redis 8.8.
+
+**Cause.** A listpack repeats each length behind its string. Baton gave one that is all ones an extra byte, as the source of earlier servers does. These two do not.
+
+**Fix.** `DUMP` writes the shortest form. No form suits both kinds of server, since such a string has only one encoding, so the way back sends such a stream as commands. Earlier servers were read, and not run.
+
+**Test.** `TestValuesAtEveryBoundaryMoveInAndBack`.
+
+**Cost.** Earlier servers misread that payload of `DUMP`, as they would that of Valkey 9.1.
