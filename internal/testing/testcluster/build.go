@@ -1,6 +1,7 @@
 package testcluster
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
 	"os"
@@ -40,7 +41,7 @@ func build(race bool, tags string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	aside := filepath.Join(root, "bin", fmt.Sprintf("building-%d-%t-%s", os.Getpid(), race, tags))
+	aside := filepath.Join(root, "bin", "building-"+rand.Text()) // processes in other namespaces may have this one's id
 	cmd := exec.Command("go", "build", fmt.Sprintf("-race=%t", race), "-tags="+tags, "-buildvcs=false", "-o", aside, module+"/cmd/baton")
 	cmd.Dir = root // the caller may be in another module
 	if out, err := cmd.CombinedOutput(); err != nil {
