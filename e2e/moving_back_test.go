@@ -341,3 +341,19 @@ func TestTheWayBackFollowsAFailoverButNoDetachedReplica(t *testing.T) {
 		}
 	}
 }
+
+func TestTheWayBackKeepsASnapshotThatItHadNoTimeToCommit(t *testing.T) {
+	m := newMoveWith(t, testcluster.Options{Nodes: 1, Partitions: 1})
+	s, node := m.target(), m.dial(m.Addrs()[0], "", 0)
+	m.do(m.baton(0), "RPUSH jobs a")
+	m.backUp() // so the node's snapshot has the key
+
+	// What a kill just before the commit leaves: the name is owed a snapshot, which Redis has.
+	claim := succeeds(node.Do(m.ctx, "CHANGES.CLAIM", 0, "back").Slice())(t)
+	m.do(node, fmt.Sprint("CHANGES.OPEN 0 SNAPSHOT OWNER back ", claim[slices.Index(claim, any("token"))+1]), "CHANGES.CLOSE 0")
+	m.cli("follow", "--from", "snapshot", "--until", "now", "--redis", s.url)
+
+	m.do(m.baton(0), "RPUSH jobs b")
+	m.cli(untilNow(fillBack("back", s.url))...)
+	m.wantSame("after the next run", m.contents(s.client), m.contents(m.baton(0)))
+}
