@@ -5,6 +5,7 @@ package e2e_test
 import (
 	"fmt"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -36,6 +37,7 @@ func TestAnImportThatEndsDuringACopyLeavesTheKeyWhole(t *testing.T) {
 		keys := app.DBSize(m.ctx).Val()
 		m.do(s.client, "SORT queue BY nosort STORE queue", "LSET queue 0 copied") // Baton lacks SORT
 		for app.DBSize(m.ctx).Val() == keys && succeeds(app.LIndex(m.ctx, "queue", 0).Result())(t) != "copied" {
+			runtime.Gosched()
 		}
 		if end == "a kill" {
 			importing.signal(syscall.SIGKILL)
@@ -101,7 +103,7 @@ func TestTheWayBackCopiesNothingFromBeyondAnImport(t *testing.T) {
 		s, app := m.source(), m.baton(database)
 		back := m.cutOver(s)
 		c := wire.Dial(t, m.gateway, 2)
-		c.Do("SELECT", fmt.Sprint(database))
+		succeeds(c.Do("SELECT", fmt.Sprint(database)))(t)
 		fillLarge(c, "list", "{k}old")
 		m.cli(back...)
 		m.do(app, "RENAME {k}old {k}new")
