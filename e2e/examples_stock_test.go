@@ -25,6 +25,7 @@ func TestPythonAndJavaScriptConsumersGetEveryChangeInOrder(t *testing.T) {
 		"Python":     {"/usr/bin/python3", "../examples/consume.py"},
 		"JavaScript": {"node", "../examples/follow-js/consume.js"},
 	} {
+		t.Run(name+" through an outage", func(t *testing.T) { consumeThroughAnOutage(t, argv) })
 		t.Run(name, func(t *testing.T) {
 			d := newDepot(t, testcluster.Options{Nodes: 4, Partitions: 16})
 			gateway := succeeds(d.StartGateway(d.ctx))(t)
@@ -45,6 +46,36 @@ func TestPythonAndJavaScriptConsumersGetEveryChangeInOrder(t *testing.T) {
 			}, want)
 		})
 	}
+}
+
+func consumeThroughAnOutage(t *testing.T, argv []string) {
+	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1})
+	gateway, output := succeeds(d.StartGateway(d.ctx))(t), succeeds(os.Create(filepath.Join(t.TempDir(), "output")))(t)
+	defer output.Close()
+	cmd := exec.CommandContext(d.ctx, argv[0], argv[1], "redis://"+gateway.Addr)
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = output, output, testcluster.EndWithParent()
+	d.must(cmd.Start())
+	exited := make(chan error, 1)
+	go func() { exited <- cmd.Wait() }()
+	prints := func(text string) {
+		t.Helper()
+		soon(t, "it prints "+text, func() bool {
+			printed := succeeds(os.ReadFile(output.Name()))(t)
+			if len(exited) > 0 {
+				t.Fatalf("%v:\n%s", <-exited, printed)
+			}
+			return bytes.Contains(printed, []byte(text))
+		})
+	}
+	d.set("before", 1, 1, 1)
+	prints(`"before`)
+	d.Node(0).Kill()
+	d.must(gateway.Restart(d.ctx))
+	prints("UNAVAILABLE")
+	d.must(d.Node(0).Restart(d.ctx))
+	d.must(d.WaitHealthy(d.ctx))
+	d.set("after", 1, 1, 1)
+	prints(`"after`)
 }
 
 func javaScriptAcknowledgesOnlyWhatItHasPrinted(t *testing.T) {

@@ -72,6 +72,7 @@ func TestInstallFromAReleaseArchive(t *testing.T) {
 		t.Errorf("the version is %q", out)
 	}
 	checkLinks(t, dir)
+	shellIn(t, dir, "go build -C examples -o /dev/null ./indexer")
 	serveUntil(t, `"msg":"starting"`, nil, "--config", filepath.Join(dir, "packaging", "baton.yaml"))
 	runMainJob(t, dir)
 }

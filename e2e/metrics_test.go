@@ -156,3 +156,12 @@ func TestMetricsShowALoanWhoseHomeCannotSave(t *testing.T) {
 	shows(lender, "baton_loans 0")
 	shows(home, "baton_debts 0")
 }
+
+func TestANodeWithNoControllerDoesNotSayThatNothingIsDown(t *testing.T) {
+	c := testcluster.New(t, testcluster.Options{Nodes: 3, Partitions: 4})
+	testcluster.KillAtOnce(c.Except(c.Node(0))...)
+	soon(t, "the cluster's gauges to go", func() bool {
+		metrics := scrape(t, c.Node(0))
+		return strings.Contains(metrics, "\nbaton_has_controller 0") && !strings.Contains(metrics, "_down 0")
+	})
+}

@@ -151,9 +151,11 @@ func (m *member) collectRoles(e emitter) {
 	gauge(e, "copies", copies, active, "role", "active")
 	gauge(e, "copies", copies, replica, "role", "replica")
 	gauge(e, "copies", copies, pending, "role", "pending")
-	gauge(e, "cluster_partitions_short", "Partitions with fewer live copies than they should have.", short)
-	gauge(e, "cluster_partitions_down", "Partitions with too few live copies to serve.", down)
-	gauge(e, "cluster_nodes_down", "Nodes that the controller takes for failed.", nodesDown)
+	if m.agent.Controller() != 0 { // without one, the map records no failure
+		gauge(e, "cluster_partitions_short", "Partitions with fewer live copies than they should have.", short)
+		gauge(e, "cluster_partitions_down", "Partitions with too few live copies to serve.", down)
+		gauge(e, "cluster_nodes_down", "Nodes that the controller takes for failed.", nodesDown)
+	}
 	gauge(e, "peer_slack_seconds", "What slow round trips add to the failure timeout.", m.agent.Slack().Seconds())
 	gauge(e, "clock_offset_seconds", "How far this node's wall clock is ahead of the cluster's time of day.", m.clockOffset().Seconds())
 	gauge(e, "clock_skew_seconds", "How far the clock by which deadlines are kept is ahead of the time of day.", float64(view.SkewMs)/1000)
