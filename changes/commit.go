@@ -65,9 +65,13 @@ func (c *Consumer) Owns(e *Event) bool {
 
 // OwnsPartition reports whether this process follows a partition, and not just as its standby. With Config.InMemory
 // it must also have built it: the caller has come back to Poll after the snapshot, and the changes that were saved by then.
+// A named process owns nothing while the cluster has not heard from it for 3 s.
 func (c *Consumer) OwnsPartition(partition int) bool {
 	c.r.mu.Lock()
 	defer c.r.mu.Unlock()
+	if c.group != nil && c.group.lostTouch() {
+		return false
+	}
 	return c.ownsPartition(partition) && (c.streams[partition].built || !c.r.cfg.InMemory)
 }
 

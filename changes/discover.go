@@ -174,6 +174,7 @@ func (r *router) refuse(wrong *client.WrongClusterError) {
 
 // leaveCluster closes every connection, since a node that only seemed dead might yet speak on one.
 func (r *router) leaveCluster() {
+	r.clustersLeft++
 	for _, l := range r.links {
 		r.lose(l, errRestored)
 	}

@@ -8,12 +8,14 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"example.com/baton/client"
 )
 
 // anyGeneration is shown by a process that has not been told its own. It is refused only while the name is missing.
 const anyGeneration = math.MaxInt64
 
-// witnesses is how many partitions a Generation names. Any one of them can say whether it has ended.
+// witnesses is how many partitions of each database a Generation names. Any one of them can say whether it has ended there.
 const witnesses = 3
 
 // A Generation stands for one life of a name, from its creation until it is forgotten. It has only digits, lower-case
@@ -26,8 +28,10 @@ func (c *Consumer) Generation() Generation {
 	c.r.mu.Lock()
 	defer c.r.mu.Unlock()
 	var parts []string
-	for p := 0; p < len(c.streams) && len(parts) < witnesses; p++ {
-		if number := c.generations[p]; number != 0 {
+	var named [client.Databases]int
+	for p := range c.streams {
+		if number, database := c.generations[p], c.r.routes.Database(p); number != 0 && named[database] < witnesses {
+			named[database]++
 			parts = append(parts, strconv.Itoa(p)+":"+strconv.FormatUint(number, 36))
 		}
 	}
@@ -40,7 +44,7 @@ func (g Generation) numbers() (map[int]uint64, error) {
 	if g == "" {
 		return numbers, nil
 	}
-	for _, part := range strings.SplitN(string(g), ".", witnesses) {
+	for _, part := range strings.SplitN(string(g), ".", witnesses*client.Databases) {
 		partition, digits, _ := strings.Cut(part, ":")
 		p, badPartition := strconv.Atoi(partition)
 		number, badNumber := strconv.ParseUint(digits, 36, 63)
@@ -58,13 +62,14 @@ func (c *Consumer) checkGeneration(ctx context.Context, chosen []int) error {
 	if err != nil || !c.r.atLevel4() {
 		return err
 	}
-	waiting := false
+	var waiting [client.Databases]bool
 	for p, number := range numbers {
 		if slices.Contains(chosen, p) {
-			waiting = true
-			c.r.submit(c.bind(p, func(string) { waiting = false }, "GENERATION", decimal(number)))
+			database := c.r.routes.Database(p)
+			waiting[database] = true
+			c.r.submit(c.bind(p, func(string) { waiting[database] = false }, "GENERATION", decimal(number)))
 		}
 	}
-	err = c.r.await(ctx, func() bool { return !waiting })
+	err = c.r.await(ctx, func() bool { return waiting == [client.Databases]bool{} })
 	return cmp.Or(err, c.r.err)
 }

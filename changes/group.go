@@ -55,6 +55,7 @@ type group struct {
 	self      string   // on the list
 	heartbeat *request // nil when none is in flight
 	beatAt    time.Time
+	heardAt   time.Time // when the last heartbeat that arrived was sent
 	left      bool
 
 	wasStalled bool
@@ -69,6 +70,7 @@ type group struct {
 
 	starved map[int]bool // the partitions that it lost before it could commit anything, and has not committed since
 	claimed map[int]bool // those that it has ever owned
+	foreign map[int]bool // those that it owned in a cluster that it has left, and has not claimed since
 	shared  bool         // a list has had another process
 }
 
@@ -79,6 +81,9 @@ func (g *group) noteClaim(partition int) (first bool) {
 }
 
 func (g *group) joined() bool { return g.members != nil }
+
+// lostTouch reports whether this process may have dropped off the list, so that others own its partitions unknown to it.
+func (g *group) lostTouch() bool { return time.Since(g.heardAt) >= memberLife }
 
 // alone is false for a process that has stalled, and so is not on the list.
 func (g *group) alone() bool { return len(g.members) == 1 && g.members[0] == g.self }
@@ -165,10 +170,20 @@ func (g *group) leave(kept time.Duration) {
 }
 
 func (g *group) listed(reply any, refused error) error {
-	g.heartbeat = nil
+	if g.heartbeat = nil; refused != nil {
+		return refused
+	}
+	if g.lostTouch() {
+		for _, s := range g.c.streams {
+			if s != nil {
+				s.catchUp()
+			}
+		}
+	}
+	g.heardAt = g.beatAt
 	items, _ := reply.([]any)
 	if len(items) == 0 {
-		return refused // or the active is new, and has not heard from everyone yet
+		return nil // the active is new, and has not heard from everyone yet
 	}
 	members := make([]string, len(items))
 	for i, item := range items {

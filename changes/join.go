@@ -33,7 +33,7 @@ func (c *Consumer) join(ctx context.Context) error {
 		}
 	}
 	seat := cmp.Or(cfg.Seat, Seat(rand.Text()))
-	c.group = &group{c: c, seat: seat, self: string(seat) + cfg.databases().suffix(), starved: map[int]bool{}, claimed: map[int]bool{}}
+	c.group = &group{c: c, seat: seat, self: string(seat) + cfg.databases().suffix(), starved: map[int]bool{}, claimed: map[int]bool{}, foreign: map[int]bool{}}
 	c.group.tend()
 	c.r.every(tick, c.group.tend)
 	return nil

@@ -70,7 +70,7 @@ func (s *stream) claimAnswered(reply any, refused error) error {
 		return fmt.Errorf("claim partition %d: %w", s.partition, s.c.r.cfg.refusal(refused))
 	}
 	f := fieldsOf(reply)
-	s.claimed, s.token = true, f.Natural("token")
+	s.claimed, s.claimedIn, s.token = true, s.c.r.clustersLeft, f.Natural("token")
 	s.c.generations[s.partition] = cmp.Or(s.c.generations[s.partition], s.token)
 	pos, stored := Position{History: s.c.r.history}, f.Value("seq") != nil
 	if stored {
@@ -103,6 +103,9 @@ func (s *stream) depose() {
 	case s.c.r.cfg.InMemory:
 		s.standBy() // until the next member list says more
 	default:
+		if s.claimed && s.claimedIn != s.c.r.clustersLeft {
+			s.c.group.foreign[s.partition] = true
+		}
 		if s.uncommitted && !s.committed {
 			s.c.group.starved[s.partition] = true
 		}

@@ -58,7 +58,7 @@ type Position struct {
 	Known []Fork
 	// Base is the sequence of the snapshot that the sink began with, or 0. It cannot undo further than that.
 	Base uint64
-	// Loss names the last restore or forced recovery that the sink has been told of, if Branch is from before that.
+	// Loss names the last restore or forced recovery that the sink has been told of.
 	Loss ID
 }
 

@@ -18,9 +18,14 @@ func (s *stream) resume(name record) {
 	given, isGiven := cfg.Positions[s.partition]
 	firstOwner := s.c.group.noteClaim(s.partition)
 	trusted := cfg.ChecksPositions || firstOwner && !name.rewound
+	foreign := s.c.group.foreign[s.partition]
+	delete(s.c.group.foreign, s.partition)
 	switch {
 	case cfg.InMemory:
 		s.resumeInMemory()
+	case foreign && !name.rewound: // this cluster cannot know what the other has given the sink
+		s.resyncFor = Rewound
+		s.start(Position{History: s.c.r.history, NeedsSnapshot: true}, true)
 	case isGiven && (!name.stored || trusted && given.Seq >= name.pos.Seq):
 		s.resumed, s.uncommitted = true, true
 		s.start(given, true)

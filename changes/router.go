@@ -62,6 +62,7 @@ type router struct {
 
 	lastCause         error     // of a lost link
 	warned, refusedAt time.Time // when it last logged that partitions are out of reach, and another cluster
+	clustersLeft      int       // for others with the same history
 }
 
 type requests map[*request]struct{}

@@ -41,8 +41,10 @@ type stream struct {
 
 	claimed      bool // by a named consumer
 	built        bool // the caller has dealt with all that was saved when the stream opened, and has dropped nothing since
+	behind       bool // it was built when this process lost touch, and has not been opened since
 	standby      bool // it has no claim, and follows only to be ready for one
 	token        uint64
+	claimedIn    int // router.clustersLeft, when it was claimed
 	uncommitted  bool
 	committed    bool      // something, under this claim
 	acknowledged *Position // and not yet sent
@@ -65,6 +67,16 @@ func (s *stream) start(pos Position, saved bool) {
 
 func (s *stream) open() {
 	s.submit(&request{command: s.openCommand, answered: s.opened, ended: s.moved, standing: true, aside: s.standby})
+}
+
+// catchUp has a built partition count as built again only once the caller has dealt with all that is saved by now.
+func (s *stream) catchUp() {
+	if !s.built || s.c.r.cfg.UntilNow {
+		return
+	}
+	if s.built, s.behind, s.target = false, true, math.MaxUint64; s.claimed || s.standby { // else its claim will open it
+		s.open()
+	}
 }
 
 // moved queues the end that the old active would send, if it is alive, once the stream has left it.
@@ -146,6 +158,13 @@ func (s *stream) opened(reply any, refused error) error {
 		s.target = saved
 	}
 	s.openedAt, s.inSnapshot, s.target = time.Now(), continued, min(s.target, saved)
+	if s.behind && seq == s.fetched.Seq { // it may have missed nothing, and then no event comes
+		s.c.unbuilt = append(s.c.unbuilt, s)
+		if s.c.polling > 0 {
+			s.c.noteBuilt()
+		}
+	}
+	s.behind = false
 
 	if !s.placed {
 		if s.c.r.cfg.From == Start {
@@ -191,11 +210,7 @@ func (s *stream) at(branch ID, seq uint64) Position {
 	if branch == 0 && len(s.log) > 0 {
 		branch = s.log[0].Branch // a node may name none for sequence 0, but a sink's position has one
 	}
-	pos := Position{History: s.fetched.History, Branch: branch, Seq: seq, Known: knownAt(s.log, branch), Base: min(s.fetched.Base, seq)}
-	if branch < s.loss {
-		pos.Loss = s.loss
-	}
-	return pos
+	return Position{History: s.fetched.History, Branch: branch, Seq: seq, Known: knownAt(s.log, branch), Base: min(s.fetched.Base, seq), Loss: s.loss}
 }
 
 func (s *stream) finishIfDue() {

@@ -77,6 +77,19 @@ func TestACursorDoesNotReviveItsForgottenName(t *testing.T) {
 	}
 }
 
+func TestACursorDoesNotReviveANameThatOneDatabaseHasForgotten(t *testing.T) {
+	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 4})
+	gateway := succeeds(d.StartGateway(d.ctx))(t)
+	consume := func(cursor string) []string {
+		return []string{"CHANGES.CONSUME", "n", cursor, "FROM", "NOW", "BLOCK", "1", "DATABASE", "0", "DATABASE", "1"}
+	}
+	reader := wire.Dial(t, gateway.Addr, 2)
+	cursor := reader.Call(consume("0")...).Parts[0].Text
+	reader.Close()
+	d.cli("forget", "n", "--database", "1")
+	wire.Dial(t, gateway.Addr, 2).Want("-FORGOTTEN …", consume(cursor)...)
+}
+
 func TestAfterARestoreAnUnknownNameSaysWhetherItIsNewOrLost(t *testing.T) {
 	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1, Flags: []string{"--history-budget", "16MiB", "--journal-size", "128MiB"}})
 	follow := func(name string, options ...string) []string {

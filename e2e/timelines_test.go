@@ -54,6 +54,21 @@ func TestAConsumerGetsARedisStreamOnlyIfItAcceptsTheType(t *testing.T) {
 	}
 }
 
+func TestADeletedRedisStreamStopsNoConsumer(t *testing.T) {
+	c := testcluster.New(t, testcluster.Options{Nodes: 1, Copies: 1, MinCopies: 1, Partitions: 1})
+	o, conn := operate(t, c), wire.Dial(t, c.Node(0).Addr, 2)
+	for _, inSnapshot := range []bool{false, true} {
+		if conn.Want("$…", "XADD", "jobs", "*", "to", "ada"); inSnapshot {
+			o.cli("backup", t.TempDir())
+		}
+		conn.Pipeline(pipelineOf("DEL jobs", "SET seat sold")...)
+		for _, from := range []string{"snapshot", "start"} {
+			o.says(`"seat"`, "follow", "--until", "now", "--from", from)
+			o.says(`"seat"`, "follow", "--until", "now", "--from", from, "--name", fmt.Sprint(from, inSnapshot))
+		}
+	}
+}
+
 func TestARedisStreamComesBackFromABackup(t *testing.T) {
 	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 4})
 	dial := func() *wire.Conn { return wire.Dial(t, succeeds(d.StartGateway(d.ctx))(t).Addr, 2) }

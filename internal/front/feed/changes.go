@@ -150,7 +150,7 @@ func (s *Streams) changesOpen(args [][]byte) bool {
 		return done
 	}
 	r := s.startReader()
-	if why := r.refusal(c.ID(), &q, f); why != "" {
+	if why := r.passForeignKey(c, &q, f, &s.x.Request); why != "" {
 		s.x.Out.Error(why)
 		return true
 	}

@@ -6,12 +6,13 @@ import (
 
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/store"
 	"example.com/baton/internal/storage/timeline"
 )
 
 // A timeline's changes go only to a consumer that names the type with ACCEPT. No change of the first five types could
 // stand in for one, and a sink that silently lacked some keys would be wrong. So any other consumer's stream ends
-// before it, and the next OPEN gets an error, since that is what stops a consumer.
+// before it, and while the key is there the next OPEN gets an error, since that is what stops a consumer.
 
 func (b *batch) steps(c *record.Change) {
 	at, n := b.startArray(), 0
@@ -55,14 +56,24 @@ func (r *reader) stopsAtForeignKey(f *feed, changes []byte) bool {
 	return found
 }
 
-// refusal returns the error for opening a stream that has just ended at a foreign key, and would again.
-func (r *reader) refusal(p record.PartitionID, q *partition.StreamRequest, f *feed) string {
-	c := record.Change{Op: record.Put, Type: record.Timeline, Key: r.impasses[p].foreignKey}
-	if c.Key == nil {
+// passForeignKey deals with a stream that has just ended at a foreign key, and would again. If the key is gone, it has
+// the stream start with a snapshot that lacks it. Otherwise it returns the error.
+func (r *reader) passForeignKey(c *partition.Copy, q *partition.StreamRequest, f *feed, request *partition.Request) (refusal string) {
+	put := record.Change{Op: record.Put, Type: record.Timeline, Key: r.impasses[c.ID()].foreignKey}
+	if put.Key == nil {
 		return ""
 	}
-	if delete(r.impasses, p); q.Origin == partition.FromNow || !f.needsRecall(&c) {
+	if delete(r.impasses, c.ID()); q.Origin == partition.FromNow || !f.needsRecall(&put) {
 		return ""
 	}
-	return fmt.Sprintf(`UNSUPPORTED the key %.200q is a Redis stream: accept the type "stream", or follow only other prefixes`, c.Key)
+	present := false
+	if !c.Inspect(func(keys *store.Store) { present = keys.Look(put.Key).Type() == record.Timeline }) {
+		return "" // it ends there again, and the next OPEN looks again
+	}
+	if present {
+		return fmt.Sprintf(`UNSUPPORTED the key %.200q is a Redis stream: accept the type "stream", or follow only other prefixes`, put.Key)
+	}
+	now, _, _ := c.Describe(request)
+	q.Past = now.Saved
+	return ""
 }

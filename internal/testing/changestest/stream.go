@@ -65,7 +65,7 @@ func (s *session) open(p *partition, args []string) any {
 	s.streams[st.index] = st
 
 	var log []any
-	for _, f := range p.log {
+	for _, f := range p.log[max(0, len(p.log)-256):] { // as a node does
 		log = append(log, []any{f.Branch, f.Seq})
 	}
 	return []any{"history", s.history, "epoch", p.epoch, "branch", p.branchOf(start), "seq", start, "saved", p.saved(), "log", log, "loss", p.loss}
