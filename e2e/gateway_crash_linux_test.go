@@ -160,3 +160,25 @@ func TestAReadSeesNoLessThanOneOfSeveralSlotsBeforeItAfterAHiddenCrash(t *testin
 	}
 	crew.end()
 }
+
+func TestATransactionsUnknownScriptGetsNoResultAfterAHiddenCrash(t *testing.T) {
+	_, g := replaceable(t, "--supervise", "--hide-crashes")
+	ctx, crew, app := t.Context(), newCrew(t), redis.NewClient(&redis.Options{Addr: g.Addr, MaxRetries: -1, ReadTimeout: time.Minute})
+	defer app.Close()
+	for i := range 16 {
+		crew.repeat("transaction", func(int64) error {
+			pipe, key := app.TxPipeline(), strconv.Itoa(i)
+			pipe.Incr(ctx, key)
+			script := pipe.EvalShaRO(ctx, strings.Repeat("0", 40), []string{key})
+			if _, err := pipe.Exec(ctx); err == nil { // the connection may be closed
+				return fmt.Errorf("got %s", script)
+			}
+			return nil
+		})
+	}
+	for range 3 {
+		crash(t, g, func() {})
+		crew.awaitProgress()
+	}
+	crew.end()
+}

@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -78,38 +76,6 @@ func (k *Keeper) Salvage(ctx context.Context, g *gateway.Gateway, nodes Nodes) (
 	return kept, len(k.left.held) - 1 - kept, err
 }
 
-// series is the unanswered writes under one id. Each number from its floor on is sent again with no commands. That gets
-// the reply of one that ran, and makes sure that any other never will, so that it can be run afresh.
-type series struct {
-	route
-	partition, id, floor, last uint64
-	across                     bool
-	writes                     map[uint64]write // by number
-}
-
-// route has no address until a node has named the partition's active.
-type route struct{ addr, user, password string }
-
-type write struct {
-	orphan
-	command uint64
-}
-
-func seriesOf(orphans []orphan) (all []*series) {
-	byID := map[[2]uint64]*series{}
-	for _, o := range orphans {
-		for command, n := range o.moved.Remains.Unanswered {
-			s := byID[[2]uint64{n.Partition, n.ID}]
-			if s == nil {
-				s = &series{route: route{"", o.moved.Client.User, o.moved.Client.Password}, partition: n.Partition, id: n.ID, across: n.Across, writes: map[uint64]write{}}
-				byID[[2]uint64{n.Partition, n.ID}], all = s, append(all, s)
-			}
-			s.floor, s.last, s.writes[n.Number] = max(s.floor, n.Floor), max(s.last, n.Number), write{o, command}
-		}
-	}
-	return all
-}
-
 // quickest returns the first node to answer, even with a refusal, or "" if none does.
 func (n Nodes) quickest(ctx context.Context) string {
 	answered := make(chan string, len(n.Addrs))
@@ -133,9 +99,9 @@ func (n Nodes) quickest(ctx context.Context) string {
 	}
 }
 
-func settle(ctx context.Context, open []*series, nodes Nodes) {
+func settle(ctx context.Context, all []*series, nodes Nodes) {
 	const attemptTime = 500 * time.Millisecond
-	var mu sync.Mutex // a connection may have writes on several nodes
+	open := slices.Clone(all)
 	for pause := time.Duration(0); len(open) > 0 && ctx.Err() == nil; pause += time.Millisecond {
 		time.Sleep(pause)
 		attempt, cancel := context.WithTimeout(ctx, attemptTime)
@@ -147,41 +113,19 @@ func settle(ctx context.Context, open []*series, nodes Nodes) {
 		}
 		var asking sync.WaitGroup
 		for r, some := range byRoute {
-			asking.Go(func() {
-				ask(attempt, r, nodes.TLS, some, func(s *series, number uint64, status, reply string) {
-					mu.Lock()
-					defer mu.Unlock()
-					s.take(number, status, reply)
-				})
-			})
+			asking.Go(func() { ask(attempt, r, nodes.TLS, some) })
 		}
 		asking.Wait()
 		cancel()
-		open = slices.DeleteFunc(open, func(s *series) bool { return len(s.writes) == 0 })
+		open = slices.DeleteFunc(open, (*series).settled)
 	}
-}
-
-func (s *series) take(number uint64, status, reply string) {
-	w, wanted := s.writes[number]
-	switch words := strings.Fields(reply[:min(len(reply), 512)]); {
-	case !wanted:
-	case status == "retry":
-		if len(words) == 3 && words[0] == "MOVED" {
-			s.addr = words[2]
-		}
-	case status == "done":
-		w.moved.Remains.Replies[w.command] = []byte(reply)
-		fallthrough
-	case status == "skipped", status == "rehome":
-		delete(w.moved.Remains.Unanswered, w.command)
-		fallthrough
-	default:
-		delete(s.writes, number)
+	for _, s := range all {
+		s.conclude()
 	}
 }
 
 // ask gives up at any error, since whatever is left unanswered is asked again.
-func ask(ctx context.Context, r route, config *tls.Config, some []*series, take func(s *series, number uint64, status, reply string)) {
+func ask(ctx context.Context, r route, config *tls.Config, some []*series) {
 	login := client.Login{TLS: config}
 	if r.password != "" {
 		login.User, login.Password = r.user, r.password
@@ -192,31 +136,31 @@ func ask(ctx context.Context, r route, config *tls.Config, some []*series, take 
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	type sending struct {
-		*series
-		number uint64
-	}
-	var sent []sending // by tag
-	var requests []byte
-	for _, s := range some {
-		for number := s.floor; number <= s.last; number++ {
-			words := strings.Fields(fmt.Sprint("ONCE.WRITE ", len(sent), s.partition, 2, s.id, number, s.floor))
-			if s.across {
-				words = append(words, "0")
-				words[0] = "ONCE.ACROSS"
-			}
-			requests = client.AppendCommand(requests, words...)
-			sent = append(sent, sending{s, number})
-		}
-	}
-	go conn.Write(requests) //nolint:errcheck // a read meets the same error
 	replies := client.NewReader(conn, r.addr)
-	for range sent {
-		answer, _ := replies.Value().([]any)
-		if replies.Err() != nil || len(answer) != 3 {
-			return
+	for len(some) > 0 {
+		var sent []question // by tag
+		var requests []byte
+		for _, s := range some {
+			for _, q := range s.questions() {
+				words := []string{q.verb, strconv.Itoa(len(sent))}
+				for _, n := range q.args {
+					words = append(words, strconv.FormatUint(n, 10))
+				}
+				sent, requests = append(sent, q), client.AppendCommand(requests, words...)
+			}
 		}
-		to := sent[answer[0].(int64)]
-		take(to.series, to.number, answer[1].(string), answer[2].(string))
+		go conn.Write(requests) //nolint:errcheck // a read meets the same error
+		answers := make([]answer, len(sent))
+		for range sent {
+			if tagged, _ := replies.Value().([]any); replies.Err() != nil {
+				return
+			} else if len(tagged) == 3 {
+				answers[tagged[0].(int64)] = answer{tagged[1].(string), tagged[2].(string)}
+			}
+		}
+		for tag, q := range sent {
+			q.take(answers[tag])
+		}
+		some = slices.DeleteFunc(some, func(s *series) bool { return s.refused || s.settled() })
 	}
 }

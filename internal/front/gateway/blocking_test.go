@@ -207,7 +207,9 @@ func TestAFrozenGatewayKeepsElementsFromOthersOnlyBriefly(t *testing.T) {
 
 func TestADrainAnswersWaitersAtOnce(t *testing.T) {
 	w := newWorld(t, gateway.Config{})
-	c, began := w.dial().blocks("BLPOP q 0"), w.Now()
+	c := w.dial().blocks("BLPOP q 0")
+	w.pass(500 * ms) // a pause, so that its pipeline has ended
+	began := w.Now()
 	w.front.Process().Go(w.Drain)
 	if c.expect("N").expectEnd(); w.Now()-began > 100*ms {
 		t.Errorf("it took %s", w.Now()-began)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	public "example.com/baton/client"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/script"
 	"example.com/baton/internal/platform/host"
@@ -22,12 +23,14 @@ const (
 // Briefing lets a successor get ready for a gateway's connections, so that their first commands there are no slower
 // than any others. Its fields keep their names from one release to the next.
 type Briefing struct {
-	Cluster string // its id, unless no node answers
+	Cluster string   // its id, unless no node has ever answered
+	History string   `json:",omitempty"`
+	Nodes   []string `json:",omitempty"` // the addresses that it is known by
 	Logins  []BriefedLogin
 	LastID  uint64 // of a connection
 }
 
-// BriefedLogin is one that has connections.
+// BriefedLogin is one that has links.
 type BriefedLogin struct {
 	User, Password string
 	Written        []int // the partitions that it has lately written to
@@ -50,10 +53,13 @@ func (g *Gateway) Briefing() *Briefing {
 	b := &Briefing{LastID: g.accepted.Load()}
 	g.onEachWorker(func(w *worker) {
 		for _, a := range w.accountsInOrder() {
-			if a.clients > 0 && a.followsMap() {
-				b.Cluster, b.Logins = a.clusterID, append(b.Logins, BriefedLogin{a.user, a.password, a.written()})
+			if a.followsMap() && (a.clients > 0 || !a.dismissed) {
+				b.Logins = append(b.Logins, BriefedLogin{a.user, a.password, a.written()})
 			}
 		}
+	})
+	g.cluster.with(func(p *public.Pin) {
+		b.Cluster, b.History, b.Nodes = p.Identity().Cluster, p.Identity().History, p.Addrs()
 	})
 	return b
 }
@@ -98,6 +104,9 @@ func (g *Gateway) Prepare(b *Briefing) error {
 	if err := await(prepareTime, func(a *account, _ BriefedLogin) error { return a.reaches(b.Cluster) }); err != nil {
 		return err
 	}
+	if err := g.cluster.inherit(b); err != nil {
+		return err
+	}
 	// A partition that is out is no reason to leave the clients where they are.
 	_ = await(g.cfg.Timeout, func(a *account, l BriefedLogin) error { return a.openIDs(l.Written) })
 	return nil
@@ -116,9 +125,28 @@ func (a *account) reaches(cluster string) error {
 	case a.queues == nil:
 		return fmt.Errorf("cannot reach the nodes: %w", cmp.Or(a.trouble, errors.New("none has answered")))
 	case a.clusterID != cluster:
-		return fmt.Errorf("the nodes are of cluster %s, but the running gateway serves %s", a.clusterID, cluster)
+		return wrongCluster(a.clusterID, cluster)
 	}
 	return nil
+}
+
+func wrongCluster(found, served string) error {
+	return fmt.Errorf("the nodes are of cluster %s, but the running gateway serves %s", found, served)
+}
+
+// inherit keeps a successor to its predecessor's cluster, also if it has had no login with which to ask the nodes.
+func (o *ownCluster) inherit(b *Briefing) (err error) {
+	o.with(func(p *public.Pin) {
+		switch own := p.Identity(); {
+		case b.Cluster == "":
+		case own.Cluster == "":
+			p.Choose(public.Identity{Cluster: b.Cluster, History: b.History})
+			p.SetNodes(b.Nodes)
+		case own.Cluster != b.Cluster && (b.History == "" || own.History != b.History): // a restore may replace a cluster that is gone
+			err = wrongCluster(own.Cluster, b.Cluster)
+		}
+	})
+	return err
 }
 
 var errUnopened = errors.New("a partition has given no id yet")

@@ -50,6 +50,25 @@ func (c *client) dueOf(r *request) host.Instant {
 	return max(r.due, min(r.due.Add(c.worked-r.worked), since.Add(c.worker.cfg.Timeout)))
 }
 
+// oldestWait returns how much of its timeout the oldest unanswered command has used, if there is one.
+func (c *client) oldestWait() (waited time.Duration, waits bool) {
+	switch {
+	case c.head != nil:
+		return c.worker.cfg.Timeout - c.headDue().Sub(c.worker.now), true
+	case c.held.ended == host.Never:
+		return c.worker.now.Sub(c.held.began), true
+	}
+	return 0, false
+}
+
+// resumeWait counts the time for which the client's input has waited at another gateway.
+func (c *client) resumeWait(waited time.Duration) {
+	if waited > 0 {
+		c.held = held{c.worker.now.Add(-min(waited, c.worker.cfg.Timeout)), host.Never}
+		c.backlogSince = c.held.began.Add(c.worker.cfg.Timeout / 20) // which leaves time for a first map
+	}
+}
+
 // answerTime is what a command must have left of its timeout to be sent in an overload.
 func (w *worker) answerTime() time.Duration { return w.cfg.Timeout / 3 }
 

@@ -14,8 +14,11 @@ import (
 const (
 	// deliveryPoll is how often a closing connection looks whether its last replies are delivered.
 	deliveryPoll = 5 * time.Millisecond
-	// pauseTime is longer than the gaps within a pipeline, and shorter than any client's timeout.
-	pauseTime = 50 * time.Millisecond
+	// pauseTime is longer than the gaps within a pipeline, even where TCP has to resend a packet, which takes 200 ms and a
+	// round trip. It is shorter than any client's timeout.
+	pauseTime = 500 * time.Millisecond
+	// A client that hangs up after giveUpTime of silence has waited in vain.
+	giveUpTime = 50 * time.Millisecond
 	// pipelineTime is how long a drain lets a connection work through its input, after the time for transactions.
 	pipelineTime = 5 * time.Second
 )
@@ -43,7 +46,7 @@ func (c *client) endInput(err error) {
 		now := c.worker.now
 		sentAt := min(c.HeardAt, now.Add(-c.Socket.Silence())) // the gateway may have been frozen since
 		// While replies are unread, it is the gateway that waits.
-		waited := now.Sub(max(sentAt, c.answeredAt, c.WroteAt)) >= pauseTime && c.out.unsent() == 0
+		waited := now.Sub(max(sentAt, c.answeredAt, c.WroteAt)) >= giveUpTime && c.out.unsent() == 0
 		c.ended, c.gone = true, waited && !c.pop.inDoubt()
 	}
 }
@@ -118,7 +121,8 @@ func (c *client) drain(now host.Instant) (holds bool) {
 	case !c.NoInput():
 		stopAt = stopAt.Add(pipelineTime)
 	case !c.multi.Begun() || now >= stopAt:
-		stopAt, holds = min(c.HeardAt.Add(pauseTime), stopAt.Add(conn.QuietTime)), c.head == nil
+		// A pipeline that begins as the first pause would have ended gets a whole one too.
+		stopAt, holds = min(c.HeardAt, stopAt.Add(pauseTime)).Add(pauseTime), c.head == nil
 	}
 	if now >= stopAt && !c.leaving() {
 		return c.endSounding(now)

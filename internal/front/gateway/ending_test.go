@@ -178,3 +178,13 @@ func TestADrainGivesUpOnAPopThatCannotBeAnswered(t *testing.T) {
 	w.drain()
 	c.expect("-UNKNOWN…").expectEnd()
 }
+
+func TestADrainOutwaitsAPacketThatIsResent(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	c := w.dial().send("INCR a") // the first part of a pipeline
+	w.pass(2 * ms)
+	drained := w.drain()
+	w.pass(300 * ms)
+	c.send("INCR a").expect(":1", ":2").expectEnd()
+	drained()
+}

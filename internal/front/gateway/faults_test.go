@@ -116,9 +116,9 @@ func TestWithoutAMapItSaysWhyAndIsNotReady(t *testing.T) {
 func TestDrainingAnswersWhatHasBegun(t *testing.T) {
 	w := newWorld(t, gateway.Config{})
 	idle, writing, queuing := w.dial().says("SET a 0", "+OK"), w.dial(), w.dial().says("MULTI", "+OK", "INCR a", "+QUEUED")
-	w.Slow(w.active("a"), w.front, 100*ms, 0)
+	w.Slow(w.active("a"), w.front, 550*ms, 0)
 	writing.send("INCR a")
-	w.pass(60 * ms) // a pause, so that the next is no part of its pipeline
+	w.pass(510 * ms) // a pause, so that the next is no part of its pipeline
 	drained := false
 	w.front.Process().Go(func() { w.Drain(); drained = true })
 	idle.expectEnd()

@@ -58,3 +58,15 @@ func TestKnownIssueASubscriberIsUncountedWhileItsLinkIsReplaced(t *testing.T) {
 	sub.expect(message("news", "x"))
 	known.Issue(t, count.String() == ":0", "PUBLISH gave %s, and one subscriber heard it", count)
 }
+
+func TestKnownIssueADrainCutsAPipelineThatStallsForLong(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	c := w.dial().send("INCR a") // the first part of a pipeline
+	w.pass(2 * ms)
+	w.drain()
+	w.pass(600 * ms)
+	_, _ = c.Write([]byte("INCR a\r\n"))
+	_, _ = c.receive()
+	_, err := c.receive()
+	known.Issue(t, err != nil, "its second command got %v", err)
+}

@@ -29,6 +29,8 @@ type Moved struct {
 	Input       []byte // that has been read, but not started
 	// PopWaited is how long the first command of that has been blocked, which keeps its place among the waiters.
 	PopWaited time.Duration
+	// InputWaited is how much of its timeout any other first command has used.
+	InputWaited time.Duration `json:",omitempty"`
 	// Owed says that the reply to a write is still on its way. The rest are the client's fields of the same names.
 	Owed, Doubts, Waited, Failed bool
 
@@ -169,6 +171,8 @@ func (c *client) moveIfQuiet() {
 	m := c.moved()
 	if c.pop != nil {
 		m.Input, m.PopWaited = c.pop.remainder(), c.worker.now.Sub(c.pop.arrived)
+	} else {
+		m.InputWaited, _ = c.oldestWait()
 	}
 	m.Input = c.Socket.AppendBuffered(m.Input)
 	if c.subscriber != nil {
@@ -224,7 +228,7 @@ func (g *Gateway) Adopt(conn host.Conn, m *Moved) {
 			if c.Socket.Preload(m.Input); m.Owed {
 				c.Socket.Owe()
 			}
-			if len(m.Topics) > 0 {
+			if c.resumeWait(m.InputWaited); len(m.Topics) > 0 {
 				c.resubscribe(m, c.worker.now.Add(mapTime))
 			} else if m.Remains != nil {
 				c.takeUp(m.Remains)

@@ -57,6 +57,9 @@ func (q *queue) renewTimeout() {
 			r.gather.firstDue = max(r.gather.firstDue, due)
 		}
 	}
+	if c := q.head.client; c != nil {
+		c.logWait()
+	}
 }
 
 // takeBack makes the requests behind a script unsent, once all that are in flight are known to be handed back.

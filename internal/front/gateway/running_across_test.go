@@ -141,6 +141,12 @@ func TestASkipTakesAllOfItsNumbersOrNone(t *testing.T) {
 		{"ONCE.SKIP 1 0 ID 2 3", "done 1"},
 		{"ONCE.WRITE 1 0 2 ID 3 2 2 INCR {06S}", "skipped "},
 		{"ONCE.WRITE 1 0 2 ID 4 4 2 INCR {06S}", "done :2\r\n"},
+		{"ONCE.SKIP 1 0 ID 0 5000", "done 0"},
+		{"ONCE.SKIP 1 0 0 0 6", "done 0"},
+		{"ONCE.SKIP 1 0 ID 0 6", "done 1"}, // those that are left
+		{"ONCE.WRITE 1 0 2 ID 4 4", "done :2\r\n"},
+		{"ONCE.WRITE 1 0 2 ID 5 4 2 INCR {06S}", "skipped "},
+		{"ONCE.WRITE 1 0 2 ID 6 4 2 INCR {06S}", "skipped "},
 	} {
 		answer := c.send(strings.Replace(step[0], "ID", id, 1)).next()
 		if got := answer.Parts[1].Text + " " + answer.Parts[2].Text; got != step[1] {

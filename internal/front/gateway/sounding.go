@@ -3,7 +3,6 @@ package gateway
 import (
 	"time"
 
-	"example.com/baton/internal/front/conn"
 	"example.com/baton/internal/platform/host"
 )
 
@@ -48,7 +47,7 @@ func (c *client) endSounding(now host.Instant) (holds bool) {
 	case now < pausesAt:
 		c.task.RunBy(pausesAt)
 		return c.head == nil
-	case c.HeardAt.Sub(c.drainingSince) > conn.QuietTime: // its next pause may be as long in coming
+	case c.HeardAt.Sub(c.drainingSince) > pauseTime: // its next pause may be as long in coming
 		c.expel()
 	default:
 		c.sounding, c.drainingSince = pauses, 0

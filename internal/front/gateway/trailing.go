@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"math"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -40,12 +41,22 @@ type trailing struct {
 	// rereads says that a read of several slots has had to run again. The reads behind it may have had their replies while
 	// it lacked a part. Those are older than its new one, and unsent, so they run again too. No write had begun behind it.
 	rereads bool
+	// inherited is where the input that a predecessor had read ends.
+	inherited uint64
 }
 
 // trailStep is a command's place in a trail. Only at one that opens can a successor begin.
 type trailStep struct {
 	input, log uint64
 	opens      bool
+	within     *trailSpan // its transaction, if any
+}
+
+// trailSpan is a transaction, from its first WATCH or its MULTI. A successor can also begin there while its EXEC is the
+// oldest command that is unanswered.
+type trailSpan struct {
+	start      trail.Mark
+	replyBytes int
 }
 
 // beginTrail comes before anything is read.
@@ -73,6 +84,10 @@ func (c *client) takeUp(r *trail.Remains) {
 		return
 	}
 	t.Repeat(r.Written)
+	if r.WaitsSinceMs != 0 {
+		c.resumeWait(time.Duration(c.desk.NowMs()-r.WaitsSinceMs) * time.Millisecond)
+	}
+	c.trailing.inherited = t.Mark(0).Input
 	c.trailing.replies = make(map[uint64][]byte, len(r.Replies))
 	for command, reply := range r.Replies {
 		c.trailing.replies[t.Mark(len(r.Input)).Input+command] = reply
@@ -91,16 +106,23 @@ func (c *client) performOnTrail(st *step) {
 		return
 	}
 	t, start := &c.trailing, len(c.out.Buf)
-	at, queued := t.trail.Mark(c.Socket.Buffered()), c.multi.Queues(st.spec)
-	t.step = trailStep{at.Input, at.Log, !c.multi.Begun()}
+	at, name := t.trail.Mark(c.Socket.Buffered()), st.spec.Name
+	switch t.step.input, t.step.log, t.step.opens = at.Input, at.Log, !c.multi.Begun(); {
+	case !t.step.opens:
+	case name == "multi" || name == "watch":
+		t.step.within = &trailSpan{start: at}
+	default:
+		t.step.within = nil
+	}
 	c.keepScript(st)
-	switch name := st.spec.Name; {
+	switch {
 	case st.mayPublish || st.spec.Blocks():
 		t.trail.Break()
-	case queued || name == "multi" || name == "unwatch" || name == "discard" && c.multi.Open():
+	case c.multi.Queues(st.spec) || name == "multi" || name == "unwatch" || name == "discard" && c.multi.Open():
 		c.perform(st)
+		t.step.noteReply(c.out.Buf[start:])
 		return
-	case st.spec.Scope != command.Keyed && st.spec.Scope != command.Script && name != "exec" && name != "watch" && name != "ping":
+	case !repeatable(st.spec):
 		t.trail.Break()
 	}
 	reply, had := t.replies[at.Input]
@@ -108,11 +130,29 @@ func (c *client) performOnTrail(st *step) {
 	if had && (!t.rereads || c.mayWrite(st)) {
 		c.repeat(st, reply)
 	} else {
-		t.rereads = t.rereads || st.badKeys == command.ErrTextCrossSlot && !st.spec.Write && spreads[st.spec.Name] != nil
+		t.rereads = t.rereads || st.badKeys == command.ErrTextCrossSlot && !st.spec.Write && spreads[name] != nil
 		c.perform(st)
 	}
+	if name == "watch" && at.Input < t.inherited { // a read behind it may get a reply that is older than this watch
+		c.multi.BreakWatches()
+	}
 	if len(c.out.Buf) > start {
-		c.logReply(at.Input, c.out.Buf[start:])
+		c.logReply(t.step, c.out.Buf[start:])
+	}
+}
+
+// repeatable lists the commands for which a successor need only give the logged reply, or else run them.
+func repeatable(spec *command.Spec) bool {
+	switch spec.Name {
+	case "exec", "watch", "ping", "echo", "time":
+		return true
+	}
+	return spec.Scope == command.Keyed || spec.Scope == command.Script
+}
+
+func (s trailStep) noteReply(reply []byte) {
+	if s.within != nil {
+		s.within.replyBytes += len(reply)
 	}
 }
 
@@ -154,11 +194,12 @@ func (c *client) keepScript(st *step) {
 	}
 }
 
-func (c *client) logReply(command uint64, reply []byte) {
+func (c *client) logReply(step trailStep, reply []byte) {
+	step.noteReply(reply)
 	if t := c.trailing.trail; c.move.unsettled {
 		t.Break()
 	} else if t.Whole() {
-		t.Replied(command, reply)
+		t.Replied(step.input, reply)
 	}
 }
 
@@ -184,13 +225,16 @@ func (c *client) sparesTrail() bool {
 
 // advanceTrail comes after a round's replies are written.
 func (c *client) advanceTrail() {
+	c.logWait()
 	switch t := c.trailing.trail; {
 	case c.Closing():
 		t.Break()
 	case t == nil || c.out.unsent() > 0:
 	case c.head != nil:
-		if t.Whole() && c.head.step.opens {
-			t.Advance(trail.Mark{Input: c.head.step.input, Log: c.head.step.log})
+		if step := c.head.step; t.Whole() && step.opens {
+			t.Advance(trail.Mark{Input: step.input, Log: step.log})
+		} else if t.Whole() && step.within != nil && c.head.spec.Name == "exec" {
+			t.AdvanceBehind(step.within.start, step.within.replyBytes)
 		}
 	case c.multi.Begun():
 	case t.Whole():
@@ -200,5 +244,16 @@ func (c *client) advanceTrail() {
 			state, _ := cbor.Marshal(c.moved()) // it has only plain fields
 			t.Begin(state, c.Socket.AppendBuffered(nil))
 		}
+	}
+}
+
+// logWait lets a successor go on with the timeout of the oldest unanswered command.
+func (c *client) logWait() {
+	if t := c.trailing.trail; t != nil {
+		var sinceMs int64
+		if waited, waits := c.oldestWait(); waits {
+			sinceMs = c.desk.NowMs() - waited.Milliseconds()
+		}
+		t.Waits(sinceMs)
 	}
 }

@@ -77,6 +77,7 @@ func (c *client) enqueue(st *step) {
 	case t.Spoiled():
 	case spec.Scope == command.Script && !c.noteScript(r, st):
 		r.addUnknownScript(t.Commands())
+		c.trailing.trail.Break() // the reply that the node keeps is not the client's
 	default:
 		if r.addStep(st); spec.Write {
 			r.verb = once.Write

@@ -22,7 +22,7 @@ const (
 	// maxRingBytes bounds the input of a connection's unanswered commands, and also their log. A ring starts small, since
 	// a busy connection goes round all of it, at the cost of page faults and cache misses.
 	firstLogBytes, firstInputBytes, maxRingBytes = 4 << 10, 16 << 10, 256 << 10
-	maxStateBytes                                = 3 << 10
+	maxStateBytes                                = 3<<10 - 8
 )
 
 // Mark is a place in a connection's input and output, and in its log.
@@ -36,12 +36,13 @@ type start struct {
 
 // slot is one connection's part of the memory.
 type slot struct {
-	current    atomic.Uint64 // 0 if the trail is broken, and else 1 more than an index into starts
-	logEnd     atomic.Uint64
-	starts     [2]start
-	stateBytes uint64
-	state      [maxStateBytes]byte
-	log, input area
+	current      atomic.Uint64 // 0 if the trail is broken, and else 1 more than an index into starts
+	logEnd       atomic.Uint64
+	starts       [2]start
+	stateBytes   uint64
+	state        [maxStateBytes]byte
+	waitsSinceMs atomic.Int64 // an earlier release has the end of its state here, which is all but always 0
+	log, input   area
 }
 
 // ring says where in an area each place is. Its size is a power of two.
@@ -137,8 +138,11 @@ func (t *Trail) Mark(unstarted int) Mark {
 }
 
 // Advance drops the commands before a mark. Their replies, and no others, must have been written.
-func (t *Trail) Advance(to Mark) {
-	if to.Output = t.written; to == t.start.Mark {
+func (t *Trail) Advance(to Mark) { t.AdvanceBehind(to, 0) }
+
+// AdvanceBehind is Advance when so many bytes of later replies have been written too.
+func (t *Trail) AdvanceBehind(to Mark, written int) {
+	if to.Output = t.written - uint64(written); to == t.start.Mark {
 		return
 	}
 	next := start{to, t.start.input, t.start.log}
@@ -147,6 +151,9 @@ func (t *Trail) Advance(to Mark) {
 	}
 	t.publish(next)
 }
+
+// Waits notes the time of day at which the timeout of the oldest unanswered command began, or 0 if there is none.
+func (t *Trail) Waits(sinceMs int64) { t.shared.waitsSinceMs.Store(sinceMs) }
 
 func (t *Trail) publish(s start) {
 	spare := t.shared.current.Load() % 2
@@ -230,6 +237,7 @@ type Remains struct {
 	Replies      map[uint64][]byte
 	Unanswered   map[uint64]Number // those that may have run
 	Written      uint64            // how much of their replies the client has been sent
+	WaitsSinceMs int64             // see Trail.Waits
 }
 
 // remains returns nil if the trail is broken.
@@ -239,12 +247,13 @@ func (s *slot) remains(read, written uint64) *Remains {
 		return nil
 	}
 	from := s.starts[current-1]
-	if read-from.Input > from.input.size || written < from.Output {
+	if read-from.Input > from.input.size || written < from.Output || s.stateBytes > maxStateBytes {
 		return nil
 	}
 	r := &Remains{
 		State: slices.Clone(s.state[:s.stateBytes]), Input: s.input.get(from.input, from.Input, read),
 		Replies: map[uint64][]byte{}, Unanswered: map[uint64]Number{}, Written: written - from.Output,
+		WaitsSinceMs: s.waitsSinceMs.Load(),
 	}
 	word := binary.LittleEndian.Uint64
 	for log := s.log.get(from.log, from.Log, s.logEnd.Load()); len(log) > 0; {

@@ -30,16 +30,21 @@ func (c *Copy) Repeat(n *Numbered, r *Request, g *Gate) (reply string, repeated 
 }
 
 // Skip uses up the numbers from a write's floor to its own, unless any has run, and undoes one that is running. It
-// reports whether all of them are skipped, which may be told once g opens.
+// reports whether all of them are skipped, which may be told once g opens. With a floor of 0 it uses up those that are
+// left, whatever became of the others.
 func (c *Copy) Skip(n *Numbered, r *Request, g *Gate) (skipped bool, v Verdict) {
 	c.lock()
 	defer c.unlock()
 	if v = c.admission(r); v.Outcome != Go {
 		return false, v
 	}
+	theRest := n.Floor == 0
+	if q := c.requests.find(n.ID); theRest && q != nil { // under the lowest floor that it can have, so no reply is lost
+		n = &Numbered{User: n.User, ID: n.ID, Number: n.Number, Floor: max(q.first+record.Window, n.Number+1) - record.Window}
+	}
 	q := c.requests.keeping(n)
 	skipped = q != nil && n.Number-n.Floor < record.Window &&
-		!slices.ContainsFunc(q.replies[n.Floor-q.first:], func(r reply) bool { return r.text != "" })
+		(theRest || !slices.ContainsFunc(q.replies[n.Floor-q.first:], func(r reply) bool { return r.text != "" }))
 	if skipped && q.next() <= n.Number {
 		if v = c.roomToLog(admit.Delete, &Request{Now: r.Now}); v.Outcome != Go && !v.DiskFull {
 			return false, v

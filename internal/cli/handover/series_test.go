@@ -1,0 +1,81 @@
+package handover
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"strconv"
+	"testing"
+
+	"example.com/baton/client"
+	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/trail"
+)
+
+// busyNode has one id, whose writes are all INCRs of one key. After every second request it runs one that a dead gateway has sent.
+type busyNode struct {
+	replies               []string // by number, less one
+	sent, count, requests int
+}
+
+func (n *busyNode) serve(conn net.Conn) {
+	defer conn.Close()
+	for in := client.NewReader(conn, ""); ; {
+		words, _ := in.Value().([]any)
+		if in.Err() != nil {
+			return
+		} else if len(words) < 6 {
+			_, _ = fmt.Fprint(conn, "+OK\r\n")
+			continue
+		}
+		status, reply := n.answer(words[0] == "ONCE.SKIP", must(strconv.Atoi(words[5].(string))))
+		if n.requests++; n.requests%2 == 0 && len(n.replies) < n.sent {
+			n.count++
+			n.replies = append(n.replies, strconv.Itoa(n.count))
+		}
+		_, _ = fmt.Fprintf(conn, "*3\r\n:%s\r\n+%s\r\n$%d\r\n%s\r\n", words[1], status, len(reply), reply)
+	}
+}
+
+func (n *busyNode) answer(skipsTheRest bool, number int) (status, reply string) {
+	for len(n.replies) == number-1 || skipsTheRest && len(n.replies) < number {
+		n.replies = append(n.replies, "")
+	}
+	switch {
+	case skipsTheRest:
+		return "done", "1"
+	case number > len(n.replies):
+		return "retry", "TRYAGAIN"
+	case n.replies[number-1] == "":
+		return "skipped", ""
+	}
+	return "done", n.replies[number-1]
+}
+
+func TestNoWriteOfADeadGatewayRunsBehindOneThatIsToRunAfresh(t *testing.T) {
+	const writes = 100
+	l, node := must(net.Listen("tcp", "127.0.0.1:0")), &busyNode{replies: []string{"1", "2"}, sent: writes, count: 2}
+	defer l.Close()
+	go func() {
+		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+			node.serve(conn)
+		}
+	}()
+	r := &trail.Remains{Replies: map[uint64][]byte{}, Unanswered: map[uint64]trail.Number{}}
+	for i := range uint64(writes) {
+		r.Unanswered[i] = trail.Number{ID: 7, Number: i + 1, Floor: 1}
+	}
+	settle(t.Context(), seriesOf([]orphan{{moved: &gateway.Moved{Remains: r}}}), Nodes{Addrs: []string{l.Addr().String()}})
+	if len(r.Unanswered) > 0 {
+		t.Fatalf("%d writes are in doubt", len(r.Unanswered))
+	}
+	count := len(r.Replies)
+	for i := range uint64(writes) {
+		if r.Replies[i] == nil {
+			count++
+		}
+		if got := cmp.Or(string(r.Replies[i]), strconv.Itoa(count)); got != fmt.Sprint(i+1) {
+			t.Fatalf("INCR %d gets %s", i+1, got)
+		}
+	}
+}
