@@ -52,7 +52,7 @@ func Follow(ctx context.Context, cfg Config) (*Consumer, error) {
 		r.deliver = c.receive
 		if err = c.start(ctx); err == nil && cfg.From == Now {
 			err = r.await(ctx, func() bool {
-				return (c.group == nil || c.group.joined()) && (c.incomplete || c.all(func(s *stream) bool { return s.placed }))
+				return (c.group == nil || c.group.joined()) && (c.incomplete || c.all(func(s *stream) bool { return s.placed && !s.unstored }))
 			})
 			c.tellStarts()
 		}

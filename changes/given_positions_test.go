@@ -138,3 +138,40 @@ func TestASinkThatChecksPositionsKeepsASnapshotThatItHadNoTimeToCommit(t *testin
 	write(cluster, 0, "b")
 	follow(t, cluster, changes.Config{Name: "n", Positions: given, ChecksPositions: true, UntilNow: true}).drain().expect(0, "b")
 }
+
+func TestAGivenPositionIsANewNamesStart(t *testing.T) {
+	cluster := newCluster(t, 1, 2)
+	write(cluster, 0, "old")
+	cfg := changes.Config{Name: "audit", From: changes.Now, Positions: positionsNow(t, cluster)}
+	follow(t, cluster, cfg).Close()
+	write(cluster, 0, "a")
+	write(cluster, 1, "b")
+	cfg.Positions, cfg.UntilNow = nil, true
+	if s := follow(t, cluster, cfg).drain(); len(s.keys[0]) != 1 || len(s.keys[1]) != 1 {
+		t.Errorf("the next process got %v", s.keys)
+	}
+}
+
+func TestARewindGivesBackWhatTheSinkHadBeforeItsName(t *testing.T) {
+	cluster := newCluster(t, 1, 1)
+	write(cluster, 0, "a")
+	cfg := changes.Config{Name: "n", From: changes.Now, UntilNow: true}
+	follow(t, cluster, cfg).Close()
+	cfg.Positions = positionsNow(t, cluster)
+	cluster.Rewind(0, 1)
+	if s := follow(t, cluster, cfg).drain(); s.count(changes.KindRollback, changes.Rewound) != 1 || len(s.keys[0]) != 1 {
+		t.Errorf("it got %+v and then %v", s.others, s.keys)
+	}
+}
+
+func TestANameThatIsLostDoesNotGoBackToThePositionsOfItsStart(t *testing.T) {
+	cluster := newCluster(t, 1, 1)
+	write(cluster, 0, "a")
+	s := follow(t, cluster, changes.Config{Name: "n", Positions: positionsNow(t, cluster)})
+	write(cluster, 0, "b")
+	s.expect(0, "b")
+	cluster.Rewind(0, 1)
+	if s.until(func() bool { return s.count(changes.KindRollback, changes.Rewound) > 0 }); s.others[len(s.others)-1].Seq != 0 {
+		t.Errorf("the sink has moved since, perhaps by a snapshot, and is told %+v", s.others)
+	}
+}

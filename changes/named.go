@@ -96,6 +96,19 @@ func (s *stream) commitStart() {
 	}, "INITIAL"))
 }
 
+// storeGiven is commitStart for a position from Config.Positions, once the stream has opened at seq.
+// One that must roll back is not stored, since a commit would say that the sink knows of the loss.
+func (s *stream) storeGiven(seq uint64) {
+	if s.unstored = seq == s.fetched.Seq && !s.missedLoss() && !s.delivered.NeedsSnapshot; s.unstored {
+		s.c.r.submit(s.commit(s.c.r.cfg.Positions[s.partition], func(err error) error {
+			if s.unstored = false; client.Code(err) == "NOPOSITION" { // a snapshot is on its way
+				return nil
+			}
+			return err
+		}))
+	}
+}
+
 // depose is called once another process has claimed the partition.
 func (s *stream) depose() {
 	switch {

@@ -12,23 +12,24 @@ type record struct {
 //
 // Config.Positions says where the sink stood when this process started. Any owner since may have taken the sink back and
 // committed less, so a given position outranks a commit only if there can have been no such owner. A name that stores
-// nothing has had no snapshot either, and opening the given position tells of any loss.
+// nothing may have lost what such an owner did. If there was none, opening the given position tells of any loss.
 func (s *stream) resume(name record) {
 	cfg := &s.c.r.cfg
 	given, isGiven := cfg.Positions[s.partition]
 	firstOwner := s.c.group.noteClaim(s.partition)
-	trusted := cfg.ChecksPositions || firstOwner && !name.rewound
+	trusted := cfg.ChecksPositions || firstOwner && (!name.stored || !name.rewound)
 	foreign := s.c.group.foreign[s.partition]
 	delete(s.c.group.foreign, s.partition)
 	switch {
 	case cfg.InMemory:
 		s.resumeInMemory()
 	case foreign && !name.rewound: // this cluster cannot know what the other has given the sink
-		s.resyncFor = Rewound
-		s.start(Position{History: s.c.r.history, NeedsSnapshot: true}, true)
-	case isGiven && (!name.stored || trusted && given.Seq >= name.pos.Seq):
-		s.resumed, s.uncommitted = true, true
+		s.rewindToSnapshot()
+	case isGiven && (!name.stored && !name.rewound || trusted && given.Seq >= name.pos.Seq):
+		s.resumed, s.uncommitted, s.unstored = true, true, !name.stored && s.c.startsNow()
 		s.start(given, true)
+	case name.rewound && isGiven && name.pos.Seq > name.keep: // the sink may have keys from before the name's "now"
+		s.rewindToSnapshot()
 	case name.rewound:
 		s.rewind(name)
 	default:
@@ -46,6 +47,11 @@ func (s *stream) rewind(name record) {
 		s.tellRewound(name.keep, pos)
 	}
 	s.start(pos, true)
+}
+
+func (s *stream) rewindToSnapshot() {
+	s.resyncFor = Rewound
+	s.start(Position{History: s.c.r.history, NeedsSnapshot: true}, true)
 }
 
 // tellRewound queues the rollback that a claim reported. The stream resumes later than keep if the

@@ -44,7 +44,8 @@ type stream struct {
 	behind       bool // it was built when this process lost touch, and has not been opened since
 	standby      bool // it has no claim, and follows only to be ready for one
 	token        uint64
-	claimedIn    int // router.clustersLeft, when it was claimed
+	claimedIn    int  // router.clustersLeft, when it was claimed
+	unstored     bool // its given position is the name's start, which the cluster still lacks
 	uncommitted  bool
 	committed    bool      // something, under this claim
 	acknowledged *Position // and not yet sent
@@ -177,6 +178,9 @@ func (s *stream) opened(reply any, refused error) error {
 			return nil
 		}
 		s.placed = true
+	}
+	if s.unstored {
+		s.storeGiven(seq)
 	}
 	switch {
 	case 0 < seq && seq < s.fetched.Base:

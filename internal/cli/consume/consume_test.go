@@ -203,7 +203,7 @@ func TestStalledReadersMakeWayAtTheLimit(t *testing.T) {
 func TestAUserWhoHasBeenLimitedGetsNothingThatWasReadAhead(t *testing.T) {
 	for _, limit := range []string{"prefix=cart:", "databases=1"} {
 		r := newReader(t)
-		r.grant = auth.Grant{Rights: auth.Streams}
+		r.user, r.grant = "n", auth.Grant{Rights: auth.Streams}
 		r.write("card:1", "card:2")
 		r.expect("COUNT 1", "card:1")
 		users, err := auth.ParseUsers("idx streams password " + limit)
@@ -213,6 +213,20 @@ func TestAUserWhoHasBeenLimitedGetsNothingThatWasReadAhead(t *testing.T) {
 		r.grant = users.GrantOf("idx")
 		if _, lines, err := r.call("n " + r.cursor + " COUNT 1"); client.Code(err) != "NOPERM" {
 			t.Errorf("with %s, the old cursor gave %q, %v", limit, lines, err)
+		}
+	}
+}
+
+func TestALimitedUserGetsNoNameOfAnother(t *testing.T) {
+	users, err := auth.ParseUsers("n streams password prefix=cart:")
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := newReader(t)
+	r.user, r.grant = "n", users.GrantOf("n")
+	for name, want := range map[string]string{"audit": "NOPERM", "n:own": ""} {
+		if _, _, err := r.call(name + " 0 COUNT 0 BLOCK 0 PREFIX cart:"); client.Code(err) != want {
+			t.Errorf("%s gave %v", name, err)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package command
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/front/auth"
@@ -34,6 +35,15 @@ func FilterRefusal(user string, limits *auth.Limits, prefixes [][]byte) string {
 	hidden := func(prefix []byte) bool { return !limits.AllowsKey(prefix) }
 	if len(prefixes) == 0 && hidden(nil) || slices.ContainsFunc(prefixes, hidden) {
 		return fmt.Sprintf("NOPERM User %s must ask for prefixes that start with one of %q", user, limits.Prefixes())
+	}
+	return ""
+}
+
+// NameRefusal is the error for a consumer's name that is not its user's, or "". A limited user has names of its own,
+// since whoever can claim a name can depose its processes and move it past changes that it never got.
+func NameRefusal(user string, limits *auth.Limits, name string) string {
+	if limits != nil && name != user && !strings.HasPrefix(name, user+":") {
+		return "NOPERM User " + user + " is limited, so its consumers must be named " + user + " or start with " + user + ":"
 	}
 	return ""
 }

@@ -1,8 +1,6 @@
 package feed
 
 import (
-	"strings"
-
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
 )
@@ -18,12 +16,11 @@ func (s *Streams) checkFilter(w *exec.Words, prefixes [][]byte) {
 	}
 }
 
-// consumerName reads the name of a consumer. A limited user has names of its own, since
-// whoever can claim a name can depose its processes and move it past changes that it never got.
+// consumerName reads the name of a consumer.
 func (s *Streams) consumerName(w *exec.Words) string {
 	name := readName(w)
-	if user := s.x.Client.Labels().User; s.x.Client.Limits != nil && name != user && !strings.HasPrefix(name, user+":") {
-		w.Fail("NOPERM User " + user + " is limited, so its consumers must be named " + user + " or start with " + user + ":")
+	if why := command.NameRefusal(s.x.Client.Labels().User, s.x.Client.Limits, name); why != "" {
+		w.Fail(why)
 	}
 	return name
 }

@@ -2,6 +2,7 @@ package changestest
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"maps"
@@ -221,7 +222,7 @@ func (s *session) control(p *partition, command, name string, args []string) any
 			return refusal("NOPOSITION the position is not in the partition's history")
 		}
 		n, initial := p.named[name], len(args) > 3
-		n.position = &changes.Fork{Branch: id(args[1]), Seq: number(args[2])}
+		n.position = &changes.Fork{Branch: cmp.Or(id(args[1]), p.log[0].Branch), Seq: number(args[2])}
 		if !initial {
 			n.delivered, n.rewound = true, false
 		}
