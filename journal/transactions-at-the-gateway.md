@@ -19,7 +19,7 @@ Past that, a transaction at first stayed unstarted and looked again every millis
 Now it queues in the lanes in turn, unsent and so in no doubt.
 
 Transactions that waited for a lender which was out then took all 512, and held up the home's others. More lanes would only move that, and a partition keeps 16,384 ids for a user.
-So the transactions on one set of partitions take no more lanes than they leave free, as a switch shares its buffers: one set gets 256, and two get 171 each. Ten sets that fill up one after another can still take all.
+So the transactions on one set of partitions take no more lanes than they leave free, as a switch shares its buffers: one set gets 256, and two get 171 each. All those that need a silent partition [count as one set](bugs/stuck-transactions-take-all-lanes.md).
 Counting by lender instead would put a healthy hot lender's transactions behind those that also need the dead one.
 
 ## Keeping a connection's order

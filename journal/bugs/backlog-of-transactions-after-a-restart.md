@@ -16,7 +16,7 @@ The second guess, the disks alone, was wrong too. Here each cause is taken away 
 `TestContendingTransactionsOutlastAShortRestart` showed it with 32 connections and syncs of 8 ms. With syncs of 0.5 ms none fails.
 
 Half of the outage was the 0.8 s for which a restarted node waited before it voted. Only candidates of format level 3 need that, so from level 4 it is gone, and the backlog has five times as long.
-A lender could instead lend a key once to all of a home's waiting transactions. That was not built: it changes the commit protocol, and helps only those that share a home. So a long enough backlog still times out.
+A lender could instead lend a key once to all of a home's waiting transactions. That was not built: it changes the commit protocol, and helps only those that share a home. So the last of a long enough backlog still fail, but they are now [refused, and not in doubt](crossings-passed-no-window.md).
 
 That passed the test's three seeds at first, by luck. Forty showed two more causes. Times are simulated.
 

@@ -20,6 +20,9 @@ const (
 	maxBytes = record.MaxBytes - 64<<10
 	// quickBytes is as much as a worker copies itself. A lender with more would also rather be the home.
 	quickBytes = 64 << 10
+	// petitionTime is how long one stands in line. Its home then asks again, for the same place, unless the transaction has
+	// been taken back meanwhile. A loan for that would only keep the others waiting.
+	petitionTime = once.StaleTime * 5 / 4
 
 	errMalformed = "TRYAGAIN The message is malformed"
 	errBehind    = "TRYAGAIN This node has yet to hear of that epoch"
@@ -122,13 +125,14 @@ func (l *lending) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 	if !o.Exists() {
 		o = desk.Bar(now)
 	}
+	lapsesAt := l.began.Add(petitionTime)
 	switch {
-	case o.Outranks(l.age) && !l.alone:
+	case o.Outranks(l.age) && !l.alone, o.Exists() && now >= lapsesAt:
 		l.grant.ruling = outranked
 	case o.Exists():
 		desk.Queue(&l.place, o)
 		l.loanSince = o.Since
-		v = partition.Verdict{Outcome: partition.Wait, Until: o.Until}
+		v = partition.Verdict{Outcome: partition.Wait, Until: min(o.Until, lapsesAt)}
 	case !unchanged(t, l.watches):
 		l.grant.ruling = changed
 	default:

@@ -116,7 +116,6 @@ func TestARestoreAtTheSameAddressesIsFollowed(t *testing.T) {
 	w.restartAll() // which raises the map's version
 	w.settle()
 	w.restore(b)
-	c.says("INCR a", "-UNKNOWN The cluster has been restored…")
 	c.says("INCR a", ":2", "MSET b 1 c 1 d 1 e 1", "+OK", "DBSIZE", ":5")
 }
 

@@ -48,10 +48,11 @@ func (s *span) has(partition int) bool { return slices.Contains(s.partitions, pa
 // crossing is one that has started.
 type crossing struct {
 	span
-	account *account
-	request *request // nil once that has been given up on, or is over
-	inDoubt bool     // it has been given up on, and may still run
-	rehomed bool
+	account   *account
+	request   *request // nil once that has been given up on, or is over
+	inDoubt   bool     // it has been given up on, and may still run
+	rehomed   bool
+	takenBack bool // or that has been tried
 }
 
 func (x *crossing) over() bool { return !x.inDoubt && (x.request == nil || x.request.done) }
@@ -239,11 +240,11 @@ func (c *client) cross(r *request, s span) {
 }
 
 // startCrossing ends start for a crossing.
-func (c *client) startCrossing(r *request, home *queue) {
+func (c *client) startCrossing(r *request, home int) {
 	c.crossings = append(c.crossings, r.crossing)
 	c.worker.counts.crossings.Add(1)
 	c.await(r)
-	home.takeLane(&r.crossing.span).add(r)
+	c.account.addCrossing(r, home)
 }
 
 // execAcross is EXEC for a crossing. Its watches go ahead of it, each with the place in the log at which it began.
@@ -306,10 +307,8 @@ func (a *account) rehome(r *request, answer []byte) {
 		r.client.fail(r, errUnavailable)
 		return
 	}
-	lane := a.queueFor(int(slot)).takeLane(&r.crossing.span)
 	r.crossing.rehomed = true
-	lane.setNumber(r, 0)
-	lane.add(r)
+	a.addCrossing(r, int(slot))
 }
 
 // appendAcross writes a lane's write.

@@ -242,7 +242,7 @@ func (c *client) start(r *request, slot int) {
 				c.startPublishing(r)
 			}
 			if r.crossing != nil {
-				c.startCrossing(r, q)
+				c.startCrossing(r, slot)
 				return
 			}
 			r.kind = kindOf(c.anySlot(slot), r.writes())

@@ -162,11 +162,14 @@ func TestReadsAndWritesOfAHotKeyShareRoundTripsAndKeepTheirOrder(t *testing.T) {
 
 func TestANumberedReadIsToldThatItsIDWasLost(t *testing.T) {
 	const lost = "-UNKNOWN The cluster has been restored…"
-	w := newWorld(t, gateway.Config{})
+	w := newWorld(t, gateway.Config{Timeout: 2 * time.Minute})
 	b, c := w.backUp(), w.dial()
 	for range 50 { // a client that is held up, and whose replies are small, gets its reads numbered
 		c.send("GET a", "DEL a").expect("_", ":0")
 	}
+	w.active("a").Process().Pause()
+	c.send("INCR a", "GET a")
+	w.pass(10 * ms)
 	w.restore(b)
-	c.send("INCR a", "GET a").expect(lost, lost).says("GET a", "_", "INCR a", ":1")
+	c.expect(lost, lost).says("GET a", "_", "INCR a", ":1")
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/platform/host"
 )
 
 // A crossing waits for other partitions, so it must not stand in its home's queue, where others would wait with it. It
@@ -20,10 +21,12 @@ const (
 
 // lanes is those of a partition's queue.
 type lanes struct {
-	all, idle []*queue
-	turn      int
-	routes    map[uint64]*route
-	taken     int // by those
+	all, idle     []*queue
+	turn          int
+	routes        map[uint64]*route
+	taken         int // by those
+	window        window
+	strainedUntil host.Instant // of that
 
 	// These are a lane's own.
 	listed bool   // it is among the idle
@@ -62,9 +65,9 @@ func (q *queue) owner(tag uint64) *queue {
 	return nil
 }
 
-// takeLane returns the lane for a crossing. If all are other routes', it returns each in turn.
-func (q *queue) takeLane(s *span) *queue {
-	l, name := &q.lanes, s.routeName()
+// takeLane returns the lane for a crossing of a route. If all are other routes', it returns each in turn.
+func (q *queue) takeLane(name uint64) *queue {
+	l := &q.lanes
 	r := l.routes[name]
 	var lane *queue
 	if r == nil || len(r.lanes) < maxLanes-l.taken {

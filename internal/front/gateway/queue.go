@@ -16,7 +16,7 @@ import (
 // all again, and these rules make that safe. docs/once.md has the node's side.
 //
 // A write gets a number when it is first sent, under an id that the partition gave out. The partition runs each number
-// once and in order, and keeps the reply. An earlier sending may always have run. So a write never gets a second
+// once and in order, and keeps the reply. An earlier sending may always have run. So a write that was sent twice gets no second
 // number, not even when its id is gone, and a refusal is never passed on to its client. A write that nobody waits for
 // any more stays in the queue, with its commands removed. That uses its number up, so the original cannot land after
 // later commands.
@@ -189,6 +189,10 @@ func (q *queue) send(dueBy host.Instant) (next host.Instant) {
 		if q.wantsTwin(r) && q.mayShare(r.before, r) {
 			q.share(r)
 			continue
+		}
+		if r.number == 0 && q.account.now >= r.lastCall() { // so the lane's task refuses it
+			q.wakeBy(q.account.now)
+			break
 		}
 		q.recall.resent = max(q.recall.resent, r.number)
 		if r.verb == once.Write && r.number == 0 && !q.number(r) {
@@ -398,12 +402,14 @@ func (q *queue) finish(r *request, a *once.Answer) {
 	}
 }
 
-// loseID gives up on the writes of an id that the partition does not know.
+// loseID is for an id that the partition does not know. If the head had no other sending, its number is unused, so no
+// later one has run either, and all go again under a new id. Otherwise they are in doubt.
 func (q *queue) loseID() {
+	void := q.recall.resent < q.floor
 	q.rewind()
 	var lost []*request
 	for r := q.head; r != nil; r = r.after {
-		if r.stamped() { // which makes it safe to send under another id
+		if void || r.stamped() { // a stamp makes it safe in any case
 			q.setNumber(r, 0)
 		} else if r.number != 0 {
 			lost = append(lost, r)
@@ -467,10 +473,11 @@ func (q *queue) wakeBy(due host.Instant) {
 
 func (q *queue) run() {
 	now := q.account.now
-	if q.late && q.head == nil { // only an answer shows that the outage is over
-		probe := q.account.newRequest(once.Read)
-		probe.addCommand([][]byte{[]byte("PING")})
-		q.insert(probe, nil)
+	if q.isLane() {
+		q.mindCrossings()
+	}
+	if q.late { // only an answer shows that the outage is over
+		q.probe()
 	}
 	if q.unused() && q.head != nil {
 		q.nudge()
@@ -491,6 +498,15 @@ func (q *queue) run() {
 		}
 	}
 	q.send(host.Never)
+}
+
+// probe gives an empty queue something to be answered.
+func (q *queue) probe() {
+	if q.head == nil {
+		r := q.account.newRequest(once.Read)
+		r.addCommand([][]byte{[]byte("PING")})
+		q.insert(r, nil)
+	}
 }
 
 // sendOldestFirst sends what has gathered in some queues. One queue after another would

@@ -93,10 +93,15 @@ func (q *queue) beginRecall(alike map[uint64]bool) {
 		}
 	}
 	q.setAside(func(r *request) bool { return slow[r.sender()] })
+	q.rewindCalmly()
+	q.awaitRefusals()
+}
+
+// rewindCalmly is rewind for a cause that is no fault.
+func (q *queue) rewindCalmly() {
 	upset := q.upset
 	q.rewind()
 	q.upset = upset
-	q.awaitRefusals()
 }
 
 // awaitRoom is called when the head has been refused for a full disk.

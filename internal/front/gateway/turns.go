@@ -57,9 +57,9 @@ const (
 // admit gives the verdict on the client's next command. If that is to wait, the client is in line.
 func (c *client) admit(st *step) verdict {
 	w, t := c.worker, &c.worker.turns
-	q, weight := c.destination(st)
+	q, win, weight := c.destination(st)
 	inTurn := t.client == c && t.left > 0
-	if q != nil && w.now >= c.due() {
+	if q != nil && w.now >= c.startsBy(win) {
 		return expires
 	}
 	lone := weight <= loneWeight && len(st.text) == c.Socket.Buffered() && c.head == nil && !c.arrears.refusing
@@ -71,12 +71,9 @@ func (c *client) admit(st *step) verdict {
 		c.queueUp(&t.line, st, weight, host.Never)
 		return waits
 	}
-	if q != nil {
-		win := q.windowFor(weight, c.mayMail(st))
-		if (!inTurn || t.from != &win.line) && w.isFull(win) {
-			if v := c.awaitWindow(q, win, st, weight); v != starts {
-				return v
-			}
+	if q != nil && (!inTurn || t.from != &win.line) && w.isFull(win) {
+		if v := c.awaitWindow(q, win, st, weight); v != starts {
+			return v
 		}
 	}
 	t.left, t.roundLeft = t.left-weight, t.roundLeft-weight
@@ -84,37 +81,54 @@ func (c *client) admit(st *step) verdict {
 	return starts
 }
 
-// destination returns a command's weight, and the queue whose window it must pass, if any.
-func (c *client) destination(st *step) (q *queue, weight int) {
+// startsBy is when the next command has waited too long for a window.
+func (c *client) startsBy(win *window) host.Instant {
+	if win.ofCrossings() {
+		return c.due().Add(-c.worker.takeBackTime())
+	}
+	return c.due()
+}
+
+// destination returns a command's weight, and the queue and window that it must pass, if any.
+func (c *client) destination(st *step) (q *queue, win *window, weight int) {
 	spec, slot, bytes, writes := st.spec, st.slot, len(st.text), st.spec.Write
 	switch {
 	case c.account.queues == nil:
-		return nil, requestBytes + bytes
+		return nil, nil, requestBytes + bytes
 	case c.multi.Open() && spec.Name == "exec":
 		r := c.multi.request
 		slot, bytes, writes = c.multi.Slot(), len(r.buf), r.verb == once.Write
+		if c.crosses(st) {
+			return c.crossingDestination(st, bytes, writes)
+		}
+	case !c.multi.Open() && c.crosses(st):
+		return c.crossingDestination(st, bytes, writes)
 	case !c.multi.Open() && st.badKeys == command.ErrTextCrossSlot && spreads[spec.Name] != nil:
-		return c.fullQueueOf(st)
+		if q, weight = c.fullQueueOf(st); q != nil {
+			win = q.windowFor(weight, false)
+		}
+		return q, win, weight
 	case !c.multi.Open() && spec.Publishes():
 		m := command.MessageOf(st.args)
 		slot, writes = pubsub.Home(m.Sharded, m.Channel), true
 	case c.multi.Open() || st.badKeys != "" || spec.Scope != command.Keyed && spec.Scope != command.Script || spec.Blocks():
-		return nil, requestBytes*len(st.args) + bytes
+		return nil, nil, requestBytes*len(st.args) + bytes
 	}
 	slot = c.anySlot(slot)
-	return c.account.queueFor(slot), c.worker.weigh(kindOf(slot, writes), bytes)
+	q, weight = c.account.queueFor(slot), c.worker.weigh(kindOf(slot, writes), bytes)
+	return q, q.windowFor(weight, c.mayMail(st)), weight
 }
 
 // awaitWindow is admit for a command whose window has no room for it.
 func (c *client) awaitWindow(q *queue, win *window, st *step, weight int) verdict {
 	w, timeout := c.worker, c.worker.cfg.Timeout
 	moving := w.now.Sub(win.movedAt) < timeout/4
-	until, end := c.due(), expires
+	until, end := c.startsBy(win), expires
 	if moving && w.mayRefuse() && win.waiting >= w.crowd() {
-		until, end = until.Add(-w.answerTime()), overloads
+		until, end = c.due().Add(-w.answerTime()), overloads
 	}
 	switch {
-	case !moving && q.head == nil: // it is other partitions that are stuck
+	case !moving && q.head == nil && !win.ofCrossings(): // it is other partitions that are stuck
 		return starts
 	case w.now >= until:
 		return end

@@ -79,6 +79,10 @@ func (w *worker) hasRoomIn(win *window) bool {
 	switch {
 	case win.queue == nil:
 		least, most = leastHeavy, mostHeavy
+	case win.ofCrossings():
+		if most = mostCrossing; w.now < win.queue.lanes.strainedUntil {
+			least = leastStrained
+		}
 	case win.queue.link.flying >= busyLinkRequests:
 		least = 1
 	case w.now < win.queue.strainedUntil:
@@ -92,9 +96,12 @@ func (w *worker) isFull(win *window) bool { return win.waiting > 0 || !w.hasRoom
 
 // load counts a request against its window.
 func (q *queue) load(r *request, weight int) {
-	win := q.windowFor(weight, r.mayPublish)
+	q.windowFor(weight, r.mayPublish).add(r, weight, q.account.now)
+}
+
+func (win *window) add(r *request, weight int, now host.Instant) {
 	if win.load == 0 {
-		win.movedAt = q.account.now
+		win.movedAt = now
 	}
 	r.window, r.weight, win.load = win, weight, win.load+weight
 }

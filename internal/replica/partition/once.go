@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -104,25 +103,6 @@ func (c *Copy) writeOutcome(o record.Outcome, timeMs int64) {
 	r := record.Finish(o.Append(record.Start(nil)), record.KindChanges, c.log.Last.Seq, timeMs)
 	r.MarkOutcome()
 	c.write(r)
-}
-
-// surplus returns the user's idlest id, if the user has as many as are allowed.
-func (rs *requests) surplus(user string, most int) (idlest *requester) {
-	if len(rs.byID) < most {
-		return nil
-	}
-	count := 0
-	for _, q := range rs.byID {
-		if q.user == user && q.expired == 0 {
-			if count++; idlest == nil || cmp.Or(cmp.Compare(q.usedMs, idlest.usedMs), cmp.Compare(q.id, idlest.id)) < 0 {
-				idlest = q
-			}
-		}
-	}
-	if count < most {
-		return nil
-	}
-	return idlest
 }
 
 // TakeTurn looks a numbered write up. Call it straight after Begin, before any check of memory or

@@ -18,6 +18,7 @@ import (
 type requests struct {
 	recent  recentIDs
 	byID    map[record.RequestID]*requester
+	tenants map[string]tenant // by user
 	sweepAt host.Instant
 	bytes   int64         // what the table takes
 	counted int64         // how much of that the node's total has
@@ -98,10 +99,11 @@ func (rs *requests) grow(bytes int64) {
 
 func (rs *requests) add(q *requester) {
 	if rs.byID == nil {
-		rs.byID = map[record.RequestID]*requester{}
+		rs.byID, rs.tenants = map[record.RequestID]*requester{}, map[string]tenant{}
 	}
 	rs.byID[q.id], rs.recent = q, recentIDs{}
 	rs.ids.Add(1)
+	rs.count(q, 1)
 	rs.grow(int64(unsafe.Sizeof(*q)))
 	rs.charge(q.replies, 1)
 }
@@ -111,6 +113,7 @@ func (rs *requests) remove(q *requester) {
 	rs.charge(q.replies, -1)
 	delete(rs.byID, q.id)
 	rs.ids.Add(-1)
+	rs.count(q, -1)
 	rs.recent = recentIDs{}
 }
 
@@ -123,7 +126,7 @@ func (rs *requests) note(i record.Index, r record.Record, saved record.Index) {
 		rs.add(&requester{id: o.ID, user: string(o.Text), opened: i, first: 1, usedMs: r.TimeMs()})
 	case q == nil: // a restore drops the table
 	case o.Step == record.Expired:
-		q.expired = i
+		rs.setExpired(q, i)
 	default:
 		n := q.below(o.Floor, saved)
 		rs.charge(q.replies[:n], -1)
@@ -169,7 +172,7 @@ func (rs *requests) cut(keep record.Index) {
 		n := q.through(keep)
 		rs.charge(q.replies[n:], -1)
 		if q.replies = slices.Delete(q.replies, n, len(q.replies)); q.expired > keep {
-			q.expired = 0
+			rs.setExpired(q, 0)
 		}
 	}
 }

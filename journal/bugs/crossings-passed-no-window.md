@@ -1,0 +1,13 @@
+# Transactions across partitions passed no window
+
+**Found by** an independent tester of transactions across partitions (a model).
+
+**How it showed.** 2,000 connections each kept a script of 1 ms under way on one event. In 6 s some 2,700 got `UNKNOWN`, and none was refused as an overload. A backlog on one lent key ended in doubt too.
+
+**Cause.** They started at once however many were waiting, and were sent however little time they had left.
+
+**Fix.** Those of one home share a window, under the usual rules of overload. One that is unanswered with a twelfth of its timeout left has its number skipped, and is refused. A petition leaves its lender's line after 0.5 s, and its home asks again only if it has not been skipped: loans for skipped ones had kept a key busy for seconds.
+
+**Test.** `TestASurgeOfCrossingsLeavesNoneInDoubt`. The tester's load now has 6,961 served, and none in doubt.
+
+**Cost.** A worker has about 256 under way for one home, where it had up to 512. One that could have committed in the last twelfth of its timeout is refused.
