@@ -48,12 +48,24 @@ func (m *move) replaceGateway() {
 	m.gateway, m.clients = succeeds(m.StartGateway(m.ctx, "--timeout", "1m"))(m.t).Addr, [16]*redis.Client{}
 }
 
+// noWrites returns the rules that leave a user no write.
+func noWrites() string {
+	if *redisProgram == "valkey-server" {
+		return "-@write"
+	}
+	return "-@write -vadd -vrem -vsetattr"
+}
+
 // locked starts a server whose default user may not write.
-var locked = []string{"--user", "default", "on", ">" + redisPassword, "~*", "&*", "+@all", "-@write"}
+func locked() []string { return lockedBy(noWrites()) }
+
+func lockedBy(rules string) []string {
+	return append([]string{"--user", "default", "on", ">" + redisPassword, "~*", "&*", "+@all"}, strings.Fields(rules)...)
+}
 
 func (m *move) lock(servers ...*redis.Client) {
 	for _, c := range servers {
-		m.do(c, "ACL SETUSER default -@write")
+		m.do(c, "ACL SETUSER default "+noWrites())
 	}
 }
 
@@ -66,7 +78,7 @@ func (m *move) asOwner(addr string) *redis.Client {
 
 // target returns an empty server that stays locked through restarts.
 func (m *move) target() source {
-	s := m.source(locked...)
+	s := m.source(locked()...)
 	s.client = m.asOwner(s.Addr)
 	return s
 }
@@ -259,7 +271,7 @@ func keyOn(shard, shards int) string {
 
 func TestTheWayBackFlushesASlotThatIsMoving(t *testing.T) {
 	m := newMove(t)
-	cluster, app := m.startRedisCluster(1, locked...)
+	cluster, app := m.startRedisCluster(1, locked()...)
 	tag, from, to := "{"+keyOn(0, 3)+"}", m.asOwner(cluster.Servers[0].Addr), cluster.Clients[1]
 	slot, back := resp.Slot([]byte(tag)), fillBack("back", "redis://baton@"+cluster.Servers[0].Addr)
 	following := m.following(back)
@@ -285,7 +297,7 @@ func TestTheWayBackFlushesASlotThatIsMoving(t *testing.T) {
 
 func TestTheWayBackFollowsAnAtomicMigrationOfSlots(t *testing.T) {
 	m := newMove(t)
-	cluster, _ := m.startRedisCluster(1, append([]string{"--masteruser", "baton"}, locked...)...)
+	cluster, _ := m.startRedisCluster(1, append([]string{"--masteruser", "baton"}, locked()...)...)
 	m.fill(m.baton(0), "cart:", 3000, 100)
 	back := fillBack("back", "redis://baton@"+cluster.Servers[0].Addr)
 	m.cli(untilNow(back)...)
@@ -301,7 +313,7 @@ func TestTheWayBackFollowsAnAtomicMigrationOfSlots(t *testing.T) {
 
 func TestTheWayBackFollowsADatabaseThatIsFirstUsedLater(t *testing.T) {
 	m := newMove(t)
-	cluster := succeeds(valkey.StartCluster(m.ctx, 1, 1, redisPassword, valkey.Options{Dir: t.TempDir(), Flags: slices.Concat([]string{"--cluster-databases", "4"}, batonUser, locked)}))(t)
+	cluster := succeeds(valkey.StartCluster(m.ctx, 1, 1, redisPassword, valkey.Options{Dir: t.TempDir(), Flags: slices.Concat([]string{"--cluster-databases", "4"}, batonUser, lockedBy("-@write"))}))(t)
 	t.Cleanup(func() { _ = cluster.Close() })
 	back := untilNow(fillBack("back", "redis://baton@"+cluster.Servers[0].Addr))
 	m.cli(back...)
@@ -327,7 +339,7 @@ func TestTheWayBackFollowsAFailoverButNoDetachedReplica(t *testing.T) {
 	for i, detached := range []bool{true, false} {
 		s, key := m.target(), fmt.Sprint("cart", i)
 		following := m.following(fillBack(fmt.Sprint("back", i), s.url))
-		replica := m.replicaOf(s, locked...)
+		replica := m.replicaOf(s, locked()...)
 		if m.awaitSurveys(replica.client); detached {
 			m.do(replica.client, "REPLICAOF NO ONE")
 			m.awaitSurveys(replica.client)

@@ -410,3 +410,20 @@ func TestImportRefusesAddressesOfTwoClusters(t *testing.T) {
 	other := testcluster.New(t, testcluster.Options{Nodes: 1, Partitions: 2})
 	m.refuses("different clusters", "import", "--replace", "--until", "now", m.source().url, "--addr", m.Addrs()[0]+","+other.Addrs()[0])
 }
+
+func TestImportRemembersASecondPrimaryThatFallsSilent(t *testing.T) {
+	m := newMove(t)
+	s := m.source()
+	rival := m.replicaOf(s)
+	importing := m.importing(s)
+	m.awaitKey(rival.client, "streamed")
+	m.do(rival.client, "REPLICAOF NO ONE", "SET order 1")
+	importing.await("both primaries")
+	rival.Freeze()
+	importing.signal(syscall.SIGINT)
+	soon(t, "a survey without the second", func() bool { return importing.said("has taken writes beside") || len(importing.exited) > 0 })
+	rival.Thaw()
+	m.do(s.client, "REPLICAOF "+strings.Replace(rival.Addr, ":", " ", 1))
+	m.must(importing.wait())
+	m.wantSame("after the failover", m.contents(rival.client), m.contents(m.baton(0)))
+}

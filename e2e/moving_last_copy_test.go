@@ -149,7 +149,7 @@ func TestTheWayBackNeverTouchesWhatTheImportLeftOut(t *testing.T) {
 
 func TestTheWayBackEndsOnceRedisIsNotItsOwn(t *testing.T) {
 	m := newMove(t)
-	const unlock, lock = "ACL SETUSER default +@all", "ACL SETUSER default -@write"
+	unlock, lock := "ACL SETUSER default +@all", "ACL SETUSER default "+noWrites()
 	for _, c := range []struct {
 		why              string
 		running          bool
@@ -195,7 +195,7 @@ func TestTheWayBackDoesNotVouchForALockThatMayHaveBeenLifted(t *testing.T) {
 		back := m.cutOver(s)
 		m.cli(back...)
 		lift(s)
-		m.do(m.dial(s.Addr, redisPassword, 0), "SET cart theirs", "ACL SETUSER default -@write")
+		m.do(m.dial(s.Addr, redisPassword, 0), "SET cart theirs", "ACL SETUSER default "+noWrites())
 		m.do(m.baton(0), "SET order 1")
 		m.refuses("only baton import --verify can show", back...)
 		m.refuses("differ in 1 key", "import", "--verify", s.url)

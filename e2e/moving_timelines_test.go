@@ -63,3 +63,45 @@ func TestLargeRedisStreamsMoveInAndBack(t *testing.T) {
 	m.cli("follow", "--from", "snapshot", "--until", "now", "--redis", empty.url)
 	m.wantSame("after a snapshot", m.contents(empty.client), m.contents(app))
 }
+
+func TestTheWayBackCarriesAnEntryOfThousandsOfFields(t *testing.T) {
+	m := newMove(t)
+	s, app := m.source(), m.baton(0)
+	add := func(key string, fields int) { m.do(app, "XADD "+key+" *"+strings.Repeat(" f v", fields)) }
+	m.do(s.client, "XADD small 1 f v", "XADD odd 1 f "+strings.Repeat("x", 16_378))
+	m.fillTimeline(s.client, "large", true)
+	back := m.cutOver(s)
+	for _, key := range []string{"small", "odd", "large", "new"} {
+		add(key, 40_000)
+		add(key, 1)
+	}
+	for _, fields := range around(3949, 3951, 3999) {
+		add(fmt.Sprint(fields), 1)
+		add(fmt.Sprint(fields), fields)
+	}
+	m.cli(back...)
+	m.wantSame("after the changes", m.contents(s.client), m.contents(app))
+
+	empty := m.target()
+	m.backUp() // so the nodes' snapshots have the keys
+	m.cli(untilNow(fillBack("fill", empty.url))...)
+	m.wantSame("after a snapshot", m.contents(empty.client), m.contents(app))
+	m.says("the two agree", "import", "--verify", empty.url)
+}
+
+func TestTheWayBackKeepsAGroupsLag(t *testing.T) {
+	m := newMove(t)
+	s, app := m.source(), m.baton(0)
+	back := m.cutOver(s)
+	m.fillTimeline(app, "{x}new", false)
+	m.do(app, "XREADGROUP GROUP mail cy COUNT 13900 NOACK STREAMS {x}new >", "XGROUP DELCONSUMER {x}new mail ann", "XTRIM {x}new MAXLEN 17000", "RENAME {x}new {x}jobs")
+	m.cli(back...)
+	empty := m.target()
+	m.backUp()
+	m.cli(untilNow(fillBack("fill", empty.url))...)
+	for _, c := range []*redis.Client{app, s.client, empty.client} {
+		if g := succeeds(c.XInfoGroups(m.ctx, "{x}jobs").Result())(t)[1]; g.EntriesRead != 19_900 || g.Lag != 100 {
+			t.Errorf("%v has the group %+v", c, g)
+		}
+	}
+}

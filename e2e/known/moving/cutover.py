@@ -38,7 +38,7 @@ class Redis:
         self.conn = rig.Conn(self.addr, 60)
 
     def lock(self):
-        self.conn("ACL", "SETUSER", "default", "-@write")
+        self.conn("ACL", "SETUSER", "default", "-@write", *(("-vadd", "-vrem", "-vsetattr") if self.kind == "Redis" else ()))
 
 
 def start_import(addrs, redis, *flags):

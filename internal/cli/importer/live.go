@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -108,6 +109,11 @@ func (w *watcher) run(ctx, stop context.Context) error {
 		}
 		began := time.Now()
 		primaries, trouble := w.Redis.Survey(ctx)
+		if contest := w.Redis.Contested(); contest != nil {
+			if trouble = cmp.Or(trouble, contest); !stopAt.IsZero() {
+				stopAt = time.Now() // it must catch up with whichever primary stays
+			}
+		}
 		now := standing{upTo: began}
 		for _, s := range w.shards {
 			if err := s.surveyed(primaries.Serving(s.slots.First()), began, &now); err != nil {

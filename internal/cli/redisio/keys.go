@@ -143,6 +143,10 @@ type Writer struct {
 	To Commands
 	// Stage keeps a key's old value until the new one is whole. It is nil if there is no old value, or To is one script.
 	Stage Stage
+	// Scripted says that Lua sends the commands, so none may be TooWide.
+	Scripted bool
+	// PortableOnly says that the server may crash on a payload that is not rdb.Portable.
+	PortableOnly bool
 
 	items   []rdb.Item
 	bytes   int // in items

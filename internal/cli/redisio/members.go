@@ -15,6 +15,8 @@ type members struct {
 	nodes   map[string]bool // of a cluster, by id
 	rivals  map[string]bool // says of every known stream whether it is a rival's
 	primary Primary         // of a Redis that is no cluster
+	// contenders are the rivals that have been seen with writes of their own. Silence does not show that they are not in use.
+	contenders Primaries
 }
 
 // A server is what one says of itself, whatever its role.
@@ -62,15 +64,31 @@ func (m *members) withoutRivals(claimants Primaries) (_ Primaries, failures []er
 	}
 	answers := slices.ContainsFunc(claimants, func(p Primary) bool { return p.RunID == m.primary.RunID })
 	return slices.DeleteFunc(claimants, func(p Primary) bool {
-		switch {
-		case p.RunID == m.primary.RunID:
+		if p.RunID == m.primary.RunID || !answers && !m.rivals[p.Stream] {
 			return false
-		case answers:
-			m.rivals[p.Stream] = true
-			return p.Offset < p.forkedAt
-		case m.rivals[p.Stream]:
+		}
+		written := p.Offset >= p.forkedAt
+		if m.rivals[p.Stream] = true; written {
+			m.dropContender(&p)
+			m.contenders = append(m.contenders, p)
+		}
+		if !answers {
 			failures = append(failures, fmt.Errorf("%s was a primary beside %s, so it is not its successor", p.Addr, m.primary.Addr))
 		}
-		return m.rivals[p.Stream]
+		return !answers || !written
 	}), failures
+}
+
+func (m *members) dropContender(p *Primary) {
+	m.contenders = slices.DeleteFunc(m.contenders, func(c Primary) bool { return c.RunID == p.RunID || c.Addr == p.Addr })
+}
+
+// Contested fails if a second primary has taken writes, and no survey since has seen it give way or take over.
+func (r *Redis) Contested() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if m := &r.members; len(m.contenders) > 0 {
+		return fmt.Errorf("%s has taken writes beside %s: make one the replica of the other", m.contenders[0].Addr, m.primary.Addr)
+	}
+	return nil
 }

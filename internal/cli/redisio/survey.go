@@ -98,6 +98,8 @@ type Primary struct {
 	Keys map[int]int64
 	// Rough says that it is older than Redis 7. See Fetch.
 	Rough bool
+	// PortableOnly is as in Writer.
+	PortableOnly bool
 	// RunID names its process.
 	RunID string
 	// Stopping says that it is waiting for its replicas before it shuts down.
@@ -166,7 +168,9 @@ func (r *Redis) Survey(ctx context.Context) (Primaries, error) {
 				if !r.members.admit(s) {
 					return false
 				}
-				r.answered = append(r.answered, s.Addr)
+				if r.answered = append(r.answered, s.Addr); !s.isPrimary {
+					r.members.dropContender(&s.Primary)
+				}
 				if s.isPrimary && s.Slots.First() >= 0 && !slices.ContainsFunc(found, func(p Primary) bool { return p.RunID == s.RunID }) {
 					found = append(found, s.Primary)
 				}
@@ -194,6 +198,7 @@ func (r *Redis) Survey(ctx context.Context) (Primaries, error) {
 	found, err := settleClaims(found, append(refusals, failures...))
 	if err == nil {
 		r.members.settled, r.members.primary = true, found[0]
+		r.members.dropContender(&found[0])
 	}
 	return found, err
 }
@@ -302,8 +307,10 @@ func major(version string) int64 {
 }
 
 // Since reports whether the server is a Redis of some version or a later one. Valkey calls itself Redis 7.2.
-func (i Info) Since(first, second int64) bool {
-	before, after, _ := strings.Cut(i["redis_version"], ".")
+func (i Info) Since(first, second int64) bool { return since(i["redis_version"], first, second) }
+
+func since(version string, first, second int64) bool {
+	before, after, _ := strings.Cut(version, ".")
 	return slices.Compare([]int64{number(before), major(after)}, []int64{first, second}) >= 0
 }
 
@@ -316,7 +323,8 @@ func describe(c *Conn) (*server, error) {
 	s := &server{isPrimary: info["role"] == "master", Primary: Primary{
 		Addr: c.Addr, Cluster: info["cluster_enabled"] == "1", Slots: new(SlotSet), Stream: info["master_replid"], Offset: info.Int("master_repl_offset"),
 		Keys: map[int]int64{}, Rough: !info.Since(7, 0), RunID: info["run_id"],
-		Stopping: info["shutdown_in_milliseconds"] != "", ForkedFrom: info["master_replid2"], forkedAt: info.Int("second_repl_offset"),
+		PortableOnly: !info.Since(8, 8) && !since(info["valkey_version"], 9, 1),
+		Stopping:     info["shutdown_in_milliseconds"] != "", ForkedFrom: info["master_replid2"], forkedAt: info.Int("second_repl_offset"),
 	}}
 	if s.Stream == "" {
 		return nil, errors.New("this is no server of Redis 4 or later, or of Valkey")
@@ -358,6 +366,14 @@ func migrates(c *Conn, info Info) bool {
 	return slices.ContainsFunc(Items(jobs), func(job any) bool {
 		return !slices.Contains([]string{"success", "failed", "cancelled"}, string(Bytes(Field(job, "state"))))
 	})
+}
+
+// Epoch returns that of a node of a cluster.
+func (c *Conn) Epoch() (int64, error) {
+	reply, err := c.Call("CLUSTER", "NODES")
+	s := server{Primary: Primary{Slots: new(SlotSet)}}
+	s.readNodes(string(Bytes(reply)))
+	return s.epoch, err
 }
 
 // readNodes takes in the server's own line, and the ids and addresses in the others. A line is:

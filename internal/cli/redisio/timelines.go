@@ -1,6 +1,7 @@
 package redisio
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
@@ -15,6 +16,9 @@ func words(text ...string) (args [][]byte) {
 	}
 	return args
 }
+
+// TooWide reports whether an entry with so many fields and values is more than Lua can give one command.
+func TooWide(strings int) bool { return strings > 7900 }
 
 // Step adds the command with the effect of one of a timeline's steps. It cannot set a consumer's times, nor move a group that exists.
 func (w *Writer) Step(key []byte, step [][]byte) {
@@ -52,10 +56,11 @@ func (w *Writer) Step(key []byte, step [][]byte) {
 // putTimeline is Put. It holds the whole value, since what comes last in it decides what is to be written first.
 func (w *Writer) putTimeline(key []byte, v Value, deadline int64) error {
 	var items []rdb.Item
-	bytes, portable := 0, true
+	bytes, portable, wide := 0, true, false
 	err := v.Each(func(it rdb.Item) bool {
 		items, bytes = append(items, it), bytes+len(it.Name)+len(it.Value)
 		if r := it.Row(); r.Kind == timeline.Entry {
+			wide = wide || w.Scripted && TooWide(r.Fields.Len())
 			for s := range r.Fields.All() {
 				portable = portable && rdb.Portable(s)
 			}
@@ -65,7 +70,10 @@ func (w *Writer) putTimeline(key []byte, v Value, deadline int64) error {
 	switch {
 	case err != nil:
 		w.abandon(key, nil, err)
-	case bytes <= partBytes && portable:
+	case wide && !portable && w.PortableOnly:
+		return errors.New("only Valkey 9.1, Redis 8.8 and later can take this stream, " +
+			"which has both an entry of thousands of fields and a string of 16,378 or 2,097,146 bytes: delete either entry")
+	case wide, bytes <= partBytes && portable:
 		w.restore(key, record.Timeline, items, false, deadline)
 	default:
 		rows := w.begin(key, record.Timeline)
@@ -106,6 +114,11 @@ func (w *Writer) buildTimeline(key []byte, items []rdb.Item) {
 	}
 	if head.Kind == timeline.Head { // the first piece of a snapshot may have none
 		w.Step(key, head.Step(false))
+	}
+	for _, r := range readers { // Redis 8.8 has cut each group's count down to the entries that were added before the head
+		if r.Kind == timeline.Group {
+			w.To.Add("XGROUP", []byte("SETID"), key, r.Group, r.ID.Append(nil), []byte("ENTRIESREAD"), Number(r.Count))
+		}
 	}
 }
 

@@ -169,7 +169,7 @@ func (f *follower) attempt(ctx context.Context, tasks map[group]*task, batch str
 	var calls, withCopies []call
 	wanted := map[*task][][]byte{}
 	for g, t := range tasks {
-		s, next, stale, err := t.plan(f.markers[g], batch)
+		s, next, stale, err := t.plan(f.markers[g], batch, f.primaries.Serving(g.number))
 		switch {
 		case err != nil:
 			return backoff.Permanent(err)

@@ -62,12 +62,15 @@ func (l *links) watch(ctx context.Context) {
 func (l *links) countDatabases() error {
 	c := l.serving(0)
 	for l.databases = client.Databases; l.databases > 1; l.databases-- {
-		if _, err := c.Call("SELECT", strconv.Itoa(l.databases-1)); err == nil {
+		switch _, err := c.Call("SELECT", strconv.Itoa(l.databases-1)); {
+		case err == nil:
 			_, err = c.Call("SELECT", "0")
+			return err
+		case client.Code(err) != "ERR" && client.Code(err) != "NOPERM": // BUSY, for one, says nothing of the database
 			return err
 		}
 	}
-	return c.Err()
+	return nil
 }
 
 func (l *links) hasDatabase(database int) bool { return l.redis.Swap().Of(database) < l.databases }

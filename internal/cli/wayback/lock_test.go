@@ -23,7 +23,7 @@ func TestWhoMayWrite(t *testing.T) {
 		"on ~* -@all +set (~a* -@all +@read)":           true,
 		"on ~+set -@all +@read (~a* -@all +@read +get)": false,
 	} {
-		if got := mayWrite(rules, categories); got != want {
+		if got := len(allowed(rules, categories["@write"], categories)) > 0; got != want {
 			t.Errorf("%s: got %t", rules, got)
 		}
 	}

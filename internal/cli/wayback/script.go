@@ -65,7 +65,7 @@ func (s *script) about(key []byte) *edit {
 }
 
 // plan returns the script that takes a group from a marker to the next, or else keys that must be copied first.
-func (t *task) plan(m *marker, batch string) (s *script, next *marker, stale [][]byte, err error) {
+func (t *task) plan(m *marker, batch string, to *redisio.Primary) (s *script, next *marker, stale [][]byte, err error) {
 	next = &marker{Seq: t.flushSeq, Fill: t.fill, Batch: batch, Version: m.Version + 1}
 	marks := map[string]copyMark{}
 	if t.drop == noDrop {
@@ -75,7 +75,7 @@ func (t *task) plan(m *marker, batch string) (s *script, next *marker, stale [][
 		}
 	}
 	s = new(script)
-	w := &redisio.Writer{To: s}
+	w := &redisio.Writer{To: s, Scripted: true, PortableOnly: to.PortableOnly}
 	for _, c := range t.changes {
 		if 0 < c.Seq && c.Seq <= next.Seq { // a snapshot's have none
 			continue
@@ -84,7 +84,7 @@ func (t *task) plan(m *marker, batch string) (s *script, next *marker, stale [][
 		_, copied := t.copies[string(c.Key)]
 		switch mark, marked := marks[string(c.Key)]; {
 		case copied, marked && c.Seq <= mark.From:
-		case marked && c.Seq <= mark.To, c.Op == changes.OpRename: // whose old key may be another group's
+		case marked && c.Seq <= mark.To, needsCopy(c):
 			stale = append(stale, c.Key)
 		default:
 			s.change(w, c)
@@ -105,6 +105,11 @@ func (t *task) plan(m *marker, batch string) (s *script, next *marker, stale [][
 	text, err := json.Marshal(next)
 	next.text = string(text)
 	return s, next, stale, cmp.Or(s.err, err)
+}
+
+// needsCopy reports whether no script can repeat a change. A rename's old key may be another group's, or not be in Redis at all.
+func needsCopy(c *changes.Change) bool {
+	return c.Op == changes.OpRename || slices.ContainsFunc(c.Steps, func(step [][]byte) bool { return redisio.TooWide(len(step)) })
 }
 
 func (s *script) replace(w *redisio.Writer, key []byte, held redisio.Held) error {

@@ -106,7 +106,7 @@ func (s *Sealer) lookAfresh(ctx context.Context) (looks, error) {
 	if err := s.connect(ctx); err != nil {
 		return nil, err
 	}
-	seen, err := s.checkLock()
+	seen, err := s.checkLock(false)
 	if errors.As(err, new(unlocked)) {
 		err = fmt.Errorf("%w: on each server, run %s; ACL SETUSER USER -@write for every other user; "+
 			"and CONFIG SET maxmemory-policy noeviction", err, howToLockDefault)
@@ -171,7 +171,7 @@ func (s *Sealer) Seal(ctx context.Context, leftOut []redisio.Key) error {
 	if err != nil {
 		return err
 	}
-	if !maps.EqualFunc(seen, s.seal.Looks, func(a, b look) bool { return a.ForkedFrom == b.ForkedFrom }) {
+	if !maps.EqualFunc(seen, s.seal.Looks, look.stayedPrimary) {
 		return errors.New("it has restarted or failed over meanwhile")
 	}
 	s.seal.ID, s.seal.Swap, s.seal.LeftOut = rand.Text()[:8], s.redis.Swap(), leftOut
