@@ -45,6 +45,9 @@ type Config struct {
 	// RedisStreams says that the program handles TypeStream, if only by passing it over. Otherwise the Consumer stops with
 	// an error at the first such key that Prefixes let through.
 	RedisStreams bool
+	// RenamesIn is for a program that accepts OpRename, and reads the new key itself. It also gets those from outside
+	// Prefixes, with no old name, in place of a snapshot.
+	RenamesIn bool
 	// Transactions has each part of a transaction across partitions come as an event of its own, with Event.Transaction set.
 	Transactions bool
 

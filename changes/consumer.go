@@ -264,6 +264,17 @@ func (c *Consumer) Positions() Positions {
 	return positions
 }
 
+// Finished says of which partitions Poll has returned all that Config.UntilNow asks for. A name's other processes may have the rest.
+func (c *Consumer) Finished() map[int]bool {
+	c.r.mu.Lock()
+	defer c.r.mu.Unlock()
+	finished := map[int]bool{}
+	for p, s := range c.streams {
+		finished[p] = s != nil && s.finished && !s.delivered.NeedsSnapshot && s.delivered.Seq >= s.target
+	}
+	return finished
+}
+
 // AwaitPositions returns once Positions has every partition that this process is to follow. For a named consumer,
 // Follow may return before that.
 func (c *Consumer) AwaitPositions(ctx context.Context) error {

@@ -120,6 +120,9 @@ func (s *stream) openCommand() []string {
 	if cfg.RedisStreams {
 		args = append(args, "ACCEPT", TypeStream.String())
 	}
+	if cfg.RenamesIn {
+		args = append(args, "ACCEPT", "rename-in")
+	}
 	if cfg.Transactions {
 		args = append(args, "ACCEPT", "part")
 	}

@@ -8,8 +8,8 @@
 
 **Fix.** A run waits for its claims, and compares them all before it applies anything. A first try did not wait, and failed the test: `Follow` returns before a name has claimed its share.
 
-**Test.** The same, which now writes to another partition while the way back is stopped.
+That left the shares of other processes, and partitions that were down, since only a claim told a name's position. `CHANGES.POSITION` now tells it to anyone. After each restart or failover of Redis, every process compares all partitions before it writes, until one has noted in Redis that they agree. Nodes of earlier releases lack the command, and only the first fix covers their partitions.
 
-**Cost.** If a partition is down, a run starts 2 s later. A loss that only such a partition shows is still found after others have been written.
+**Test.** The same, which now writes to another partition while the way back is stopped; and `TestAWayBackWritesNothingAfterALossThatItsShareDoesNotShow`.
 
-**What is left.** A process compares only its own share, since only a claim tells a name's position. Of two that started together, one wrote before the loss was found in 5 runs of 11. A fix needs a way to read the positions without claiming them. The case is `shared_way_back_writes_after_a_loss`.
+**Cost.** If a partition is down, a run starts 2 s later. If Redis has just restarted or failed over too, the way back waits for that partition.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"example.com/baton/changes"
@@ -134,6 +135,28 @@ func head(c *redisio.Conn, partition int) (branch changes.ID, saved uint64, _ er
 		err = branch.UnmarshalText(redisio.Bytes(redisio.Item(log[len(log)-1], 0)))
 	}
 	return branch, uint64(redisio.Int(redisio.Field(reply, "saved"))), err
+}
+
+// standsOf returns the sequences above 0 that a name has stored, and whether every node has told. Those of earlier releases do not.
+func (r *clusterReader) standsOf(ctx context.Context, name string, partitions []int) (stands map[int]uint64, all bool, _ error) {
+	stands, all = map[int]uint64{}, true
+	for _, p := range partitions {
+		var seq any
+		c, err := r.active(ctx, p)
+		if err == nil {
+			seq, err = c.Call("CHANGES.POSITION", strconv.Itoa(p), name)
+		}
+		switch {
+		case strings.Contains(public.Message(err), "unknown command"):
+			all = false
+		case err != nil:
+			r.hangUp()
+			return nil, false, fmt.Errorf("partition %d: %w", p, err)
+		case redisio.Int(seq) > 0:
+			stands[p] = uint64(redisio.Int(seq))
+		}
+	}
+	return stands, all, nil
 }
 
 // copyKeys gives tasks copies of some keys.

@@ -129,12 +129,15 @@ func (f *follower) loadPlaces(partitions []int) error {
 	return nil
 }
 
+// has goes by the places as they were last seen.
+func (f *follower) has(partition int, seq uint64) bool {
+	return f.places[partition] != nil && f.places[partition].Position.Seq >= seq
+}
+
 // requirePlaces fails unless Redis has each partition up to the sequence at which its stream stands.
 func (f *follower) requirePlaces(stands map[int]uint64) error {
 	behind := func() []int {
-		return slices.DeleteFunc(slices.Collect(maps.Keys(stands)), func(p int) bool {
-			return f.places[p] != nil && f.places[p].Position.Seq >= stands[p]
-		})
+		return slices.DeleteFunc(slices.Collect(maps.Keys(stands)), func(p int) bool { return f.has(p, stands[p]) })
 	}
 	if err := f.loadPlaces(behind()); err != nil { // another process may have moved them on
 		return err

@@ -70,6 +70,7 @@ func (f *follower) lockHasHeld() (sure bool, _ error) {
 	if why, lifted := errors.AsType[unlocked](err); lifted {
 		return false, ending(why)
 	}
+	f.seen = seen
 	for runID, now := range seen {
 		if then, known := f.seal.Looks[runID]; known && now.Evicted > then.Evicted {
 			return false, ending("Redis has evicted keys")

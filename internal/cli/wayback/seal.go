@@ -114,28 +114,33 @@ func (s *Sealer) lookAfresh(ctx context.Context) (looks, error) {
 	return seen, err
 }
 
-func (s *Sealer) streams() changes.Config {
-	cfg := nameless(s.cfg, s.cluster)
+func fromNow(cfg changes.Config, cluster *clusterReader) changes.Config {
+	cfg = nameless(cfg, cluster)
 	cfg.From, cfg.RedisStreams = changes.Now, true
 	return cfg
 }
 
-// MarkStart takes the positions from which the way back is to start.
-func (s *Sealer) MarkStart(ctx context.Context) error {
-	consumer, err := changes.Follow(ctx, s.streams())
+func positionsNow(ctx context.Context, cfg changes.Config, cluster *clusterReader) (changes.Positions, error) {
+	consumer, err := changes.Follow(ctx, fromNow(cfg, cluster))
 	if err != nil {
-		return fmt.Errorf("ask the cluster for its positions: %w", err)
+		return nil, fmt.Errorf("ask the cluster for its positions: %w", err)
 	}
 	defer consumer.Close()
+	return consumer.Positions(), nil
+}
+
+// MarkStart takes the positions from which the way back is to start.
+func (s *Sealer) MarkStart(ctx context.Context) error {
+	start, err := positionsNow(ctx, s.cfg, s.cluster)
 	// The status is from before the positions, so a loss in between ends the way back.
-	s.seal.Start, s.seal.History, s.seal.Lineage = consumer.Positions(), s.cluster.status.History, cli.LineageOf(s.cluster.status)
-	return nil
+	s.seal.Start, s.seal.History, s.seal.Lineage = start, s.cluster.status.History, cli.LineageOf(s.cluster.status)
+	return err
 }
 
 // checkQuiet fails if the cluster has done more than remove keys and fields since the start. A comparison may have seen
 // such a change on both sides, and the way back would then apply it again.
 func (s *Sealer) checkQuiet(ctx context.Context) error {
-	cfg := s.streams()
+	cfg := fromNow(s.cfg, s.cluster)
 	cfg.Positions, cfg.UntilNow, cfg.Accept = s.seal.Start, true, []changes.Op{changes.OpExpireFields}
 	consumer, err := changes.Follow(ctx, cfg)
 	if err != nil {

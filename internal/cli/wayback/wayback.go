@@ -15,7 +15,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
-	"maps"
 	"slices"
 	"time"
 
@@ -29,7 +28,6 @@ import (
 const (
 	auditEvery, reportEvery  = 2 * time.Second, 10 * time.Second
 	commitPatience           = 500 * time.Millisecond // a partition that is down must not hold up the rest
-	claimPatience            = 2 * time.Second        // likewise
 	firstRetry, slowestRetry = 50 * time.Millisecond, 5 * time.Second
 	// mostRestarts keeps two ways back that fill one Redis from overtaking each other for ever.
 	mostRestarts = 3
@@ -68,6 +66,8 @@ type follower struct {
 	fills   map[int]int64     // of the snapshots that it is applying
 	vetted  map[branch]bool   // those that are known to follow no loss
 	cleared changes.Positions // up to which the streams are known to have no import's deletions
+	seen    looks             // the latest
+	goal    changes.Positions // see awaitOthers
 	tally   tally
 }
 
@@ -128,7 +128,7 @@ func (f *follower) follow(ctx context.Context) error {
 		return err
 	}
 	defer consumer.Close()
-	if err := f.checkName(ctx, consumer); err != nil {
+	if err := f.checkShare(ctx, consumer); err != nil {
 		return err
 	}
 	defer f.tally.report(f.Logger, 0)
@@ -150,7 +150,7 @@ func (f *follower) follow(ctx context.Context) error {
 
 func (f *follower) streams() changes.Config {
 	cfg := f.Config
-	cfg.From, cfg.Resync, cfg.RedisStreams = changes.Snapshot, false, true
+	cfg.From, cfg.Resync, cfg.RedisStreams, cfg.RenamesIn = changes.Snapshot, false, true, true
 	cfg.Accept = []changes.Op{changes.OpOverwrite, changes.OpCut, changes.OpTouchFields, changes.OpRename}
 	return cfg
 }
@@ -166,6 +166,9 @@ func (f *follower) open(ctx context.Context) (*changes.Consumer, error) {
 	if err := f.persist(ctx, func() error { return f.loadPlaces(f.cluster.partitionsOf(f.Databases)) }); err != nil {
 		return nil, err
 	}
+	if err := f.persist(ctx, func() error { return f.checkName(ctx) }); err != nil {
+		return nil, err
+	}
 	cfg := f.streams()
 	cfg.Positions, f.cleared = changes.Positions{}, changes.Positions{}
 	cfg.ChecksPositions = true // see admit
@@ -175,12 +178,15 @@ func (f *follower) open(ctx context.Context) (*changes.Consumer, error) {
 	return changes.Follow(ctx, cfg)
 }
 
-// applyUntil returns nil at the deadline, and io.EOF if the consumer has caught up.
+// applyUntil returns nil at the deadline, and io.EOF once Redis has caught up.
 func (f *follower) applyUntil(ctx context.Context, consumer *changes.Consumer, deadline time.Time) error {
 	polling, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	for polling.Err() == nil {
 		events, err := consumer.Poll(polling)
+		if errors.Is(err, io.EOF) {
+			err = f.awaitOthers(ctx, consumer)
+		}
 		if err != nil && !errors.Is(err, polling.Err()) {
 			return err
 		}
@@ -221,20 +227,6 @@ func standsOf(consumer *changes.Consumer) map[int]uint64 {
 		}
 	}
 	return stands
-}
-
-// checkName fails if the name is ahead of a place. Nothing else shows that Redis has lost changes, with their places,
-// since the last run. It comes first, or other partitions' changes would be written over what is left.
-func (f *follower) checkName(ctx context.Context, consumer *changes.Consumer) error {
-	if f.Name == "" || len(f.places) == 0 {
-		return nil
-	}
-	claiming, cancel := context.WithTimeout(ctx, claimPatience)
-	defer cancel()
-	_ = consumer.AwaitPositions(claiming) // an audit sees to a partition that is down, and Poll to any other error
-	stands := standsOf(consumer)
-	maps.DeleteFunc(stands, func(p int, _ uint64) bool { return f.places[p] == nil })
-	return f.persist(ctx, func() error { return f.requirePlaces(stands) })
 }
 
 // audit fails if Redis has lost anything, or is no longer ours. It also commits the positions of quiet partitions.
@@ -288,5 +280,8 @@ func (f *follower) reconnect(ctx context.Context) error {
 	if err := f.connect(ctx); err != nil {
 		return err
 	}
-	return f.checkRedis()
+	if err := f.checkRedis(); err != nil {
+		return err
+	}
+	return f.checkName(ctx)
 }

@@ -324,6 +324,7 @@ func table() []group {
 			streams("CHANGES.LOG partition", 2, "Returns a partition's failover log."),
 			streams("CHANGES.MEMBERS name member milliseconds [CONNECTED] [PARTITION p]", -4, "Returns a named consumer's live processes."),
 			streams("CHANGES.OPEN partition START | NOW | SNAPSHOT | FROM history branch seq [option ...]", -3, "Opens a stream."),
+			streams("CHANGES.POSITION partition name", 3, "Returns the sequence that a named consumer has stored."),
 			streams("CHANGES.READ [BLOCK milliseconds] [BYTES size] [LINGER milliseconds]", -1, "Returns the next events of this connection's streams."),
 		}},
 	}

@@ -71,9 +71,10 @@ func (f *feed) covers(key []byte) bool {
 	return len(f.prefixes) == 0 || slices.ContainsFunc(f.prefixes, func(p []byte) bool { return bytes.HasPrefix(key, p) })
 }
 
-// takes reports whether a change can be given as it is. A Rename is of no use to a consumer that never had the old key.
+// takes reports whether a change can be given as it is. A Rename is of no use to a consumer that never had the old key,
+// unless it has said that it will read the new one.
 func (f *feed) takes(c *record.Change) bool {
-	return f.accepts.Takes(c) && (c.Op != record.Rename || f.covers(c.Value))
+	return f.accepts.Takes(c) && (c.Op != record.Rename || f.renamesIn || f.covers(c.Value))
 }
 
 // count returns how many changes a body holds, and how many the feed wants of those after the first skip.
@@ -154,6 +155,9 @@ func (b *batch) record(f *feed, r record.Record, whole bool) (accepted bool) {
 					return false
 				}
 				c = substitute(&c)(c)
+			}
+			if c.Op == record.Rename && !f.covers(c.Value) {
+				c.Value = c.Value[:0] // a limited user must not learn that name
 			}
 			b.change(f, &c, seq, r.TimeMs(), wanted == 0)
 		}

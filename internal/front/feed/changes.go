@@ -124,6 +124,7 @@ func (s *Streams) parseOpen(w *exec.Words) (q partition.StreamRequest, f *feed) 
 		case command.Is(word, "accept"):
 			name := w.Next()
 			f.acceptsParts = f.acceptsParts || command.Is(name, acceptsParts)
+			f.renamesIn = f.renamesIn || command.Is(name, "rename-in")
 			f.accepts = f.accepts.With(name) // an op of a later release is never sent, so naming one is harmless
 		case command.Is(word, "owner"):
 			q.Name, q.Owner = s.consumerName(w), w.Number()

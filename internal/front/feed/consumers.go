@@ -107,6 +107,22 @@ func (s *Streams) changesCommit(args [][]byte) bool {
 	}, s.x.Out.OK)
 }
 
+func (s *Streams) changesPosition(args [][]byte) bool {
+	w := &exec.Words{Rest: args[1:]}
+	p, name := w.Number(), s.consumerName(w)
+	var found partition.Claim
+	return s.gated(p, w, func(c *partition.Copy) (g partition.Gate, v partition.Verdict, err error) {
+		found, g, v, err = c.ReadConsumer(name, &s.x.Request)
+		return g, v, err
+	}, func() {
+		if found.Branch == 0 || found.Rewound {
+			s.x.Out.Null()
+		} else {
+			s.x.Out.Int(int64(found.Seq))
+		}
+	})
+}
+
 func (s *Streams) changesForget(args [][]byte) bool {
 	w := &exec.Words{Rest: args[1:]}
 	p, name := w.Number(), s.consumerName(w)

@@ -73,6 +73,7 @@ type feed struct {
 	accepts      record.Ops
 	packed       bool
 	acceptsParts bool
+	renamesIn    bool
 	encoding     *encoding         // nil if it has a filter or accepts parts, or is packed, which is as quick as copying
 	strings      map[string][]byte // some that it has recalled, as they are at seq
 	queued       bool

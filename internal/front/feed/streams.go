@@ -81,6 +81,7 @@ var Commands = map[string]func(s *Streams, args [][]byte) (done bool){
 	"changes.forgetlost": (*Streams).changesForgetLost,
 	"changes.claim":      (*Streams).changesClaim,
 	"changes.commit":     (*Streams).changesCommit,
+	"changes.position":   (*Streams).changesPosition,
 	"changes.forget":     (*Streams).changesForget,
 	"changes.members":    (*Streams).changesMembers,
 }

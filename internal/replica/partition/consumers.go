@@ -194,7 +194,7 @@ func (c *Copy) ClaimConsumer(q ClaimRequest, r *Request) (claim Claim, g Gate, v
 		}
 		consumer.Owner = c.nextToken(consumer, r)
 		consumer.Claimed = c.lead.branch.ID
-		rewound := consumer.Reset || c.lastLoss() > consumer.Heeded
+		rewound := c.isRewound(consumer)
 		// The new token shuts out the commits of old positions. An initial one stays, as it only says where the name began.
 		if consumer.Reset || rewound && consumer.Heeded != 0 {
 			consumer.Branch, consumer.Seq = c.log.Branches[0].ID, 0
@@ -203,6 +203,19 @@ func (c *Copy) ClaimConsumer(q ClaimRequest, r *Request) (claim Claim, g Gate, v
 		return nil
 	})
 	return claim, g, v, err
+}
+
+func (c *Copy) isRewound(consumer *record.Consumer) bool {
+	return consumer.Reset || c.lastLoss() > consumer.Heeded
+}
+
+// ReadConsumer returns a consumer as it stands, without claiming it.
+func (c *Copy) ReadConsumer(name string, r *Request) (found Claim, g Gate, v Verdict, err error) {
+	g, v, err = c.updateConsumer(name, r, func(consumer *record.Consumer) error {
+		found = Claim{Consumer: *consumer, Rewound: c.isRewound(consumer)}
+		return nil
+	})
+	return found, g, v, err
 }
 
 // admitOwner checks the owner and filter of a named consumer's stream. If the stream starts with a snapshot, it logs
