@@ -138,10 +138,12 @@ func (s *Shelf) writeSegment(number uint64, drafts []Draft, pace func(bytes int)
 			pace(len(run))
 		}
 	}
-	if err = w.Commit(segmentName(number), 0); err == nil {
-		s.keepIndex(number, list)
+	if err = w.Commit(segmentName(number), 0); err != nil {
+		_ = s.disk.Remove(segmentName(number)) // it may have its name already, and no trim would know of it
+		return Segment{}, nil, err
 	}
-	return segment, pieces, err
+	s.keepIndex(number, list)
+	return segment, pieces, nil
 }
 
 // readIndex also returns the offset at which the records begin.

@@ -416,3 +416,12 @@ func FuzzOpen(f *testing.F) {
 		}
 	})
 }
+
+func TestAFailedSyncAtOpeningIsNoDamage(t *testing.T) {
+	r := newRig(t, 1, 1<<20)
+	r.machine.Process().Kill()
+	r.machine.Disk().FailSyncs = 1
+	if _, _, err := Open(r.machine.Boot(), owner); !errors.Is(err, syscall.EIO) || blockfile.Damaged(err) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -72,6 +72,11 @@ func Open(h host.Host, owner blockfile.Owner) (*Journal, Found, error) {
 	if err != nil {
 		return nil, Found{}, blockfile.ReadError(FileName, err)
 	}
+	// What a killed process wrote may not be durable yet, and will now be counted as such. A failure is no sign of damage.
+	if err := file.Sync(); err != nil {
+		_ = file.Close()
+		return nil, Found{}, fmt.Errorf("sync %s: %w", FileName, err)
+	}
 	r := &reader{file: file}
 	slot, err := r.replay(owner)
 	if err != nil || r.stamp == blockfile.Format1 {
@@ -92,10 +97,6 @@ func Open(h host.Host, owner blockfile.Owner) (*Journal, Found, error) {
 }
 
 func (r *reader) replay(owner blockfile.Owner) (slot int, err error) {
-	// What a killed process wrote may not be durable yet, and will now be counted as such.
-	if err := r.file.Sync(); err != nil {
-		return 0, err
-	}
 	var both bool
 	if r.anchor, slot, both, err = readAnchors(r.file); err != nil {
 		return 0, err
