@@ -18,6 +18,7 @@ import (
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/testing/testcluster"
+	"example.com/baton/internal/testing/testcluster/wire"
 	"example.com/baton/internal/testing/upgrade"
 )
 
@@ -181,8 +182,23 @@ func TestTheOldestReleaseIsRefusedOnceTheUpgradeIsFinished(t *testing.T) {
 	defer app.Close()
 	soon(t, "the gateway to serve", func() bool { return app.Set(ctx, "seat", "ada", 0).Err() == nil })
 
-	g.Freeze() // so that the cluster forgets it, while it keeps its links
-	op.await("nothing is left", func(s *admin.Status) bool { return len(s.Upgrade.Left) == 0 })
+	beside := succeeds(c.StartGateway(ctx))(t)
+	op.await("both gateways are listed", func(s *admin.Status) bool { return len(s.Gateways) == 2 })
+	g.Freeze()
+	beside.Freeze()
+	op.await("the new one has been silent for too long", func(s *admin.Status) bool {
+		return !slices.ContainsFunc(s.Gateways, func(g admin.Gateway) bool { return g.MaxLevel == format.Latest })
+	})
+	op.refuses("nothing was changed", "upgrade", "--finish")
+
+	// A later report in its name lets the finish meet its links, as it would those of a gateway that has yet to report.
+	report := op.status().Gateways[0]
+	report.MaxLevel, report.Uptime = format.Latest, report.Uptime+1
+	reporter := wire.Dial(t, c.Node(0).Addr, 2)
+	op.await("nothing is left", func(s *admin.Status) bool {
+		reporter.Want("+…", "BATON", "GATEWAY", string(succeeds(json.Marshal(report))(t)))
+		return len(s.Upgrade.Left) == 0
+	})
 	op.cli("upgrade", "--finish")
 	noError(t, c.WaitSettled(ctx))
 	g.Thaw()

@@ -34,7 +34,7 @@ func (o *Operator) Replan(ctx context.Context, req admin.Request) error {
 		o.printf("moving %s\n", summarize(moves))
 	}
 	began, planSeen := time.Now(), len(moves) == 0
-	targetSeen, calledOff := false, false
+	var targetSeen, calledOff, overruled bool
 	err := o.wait(ctx, func(status *admin.Status) (string, bool) {
 		late := time.Since(began) > mapLag
 		planSeen = planSeen || shows(status, moves[0]) || late
@@ -42,11 +42,18 @@ func (o *Operator) Replan(ctx context.Context, req admin.Request) error {
 			targetSeen = targetSeen || plan[0] == req.Node
 			calledOff = plan[0] != req.Node && (late || targetSeen && !showsOldPlan(plan, moves))
 		}
+		if !inForce(req, status) {
+			overruled = late
+			return "", late
+		}
 		line, done := progress(req, status)
 		return line, done && planSeen || calledOff
 	})
 	if err != nil {
 		return err
+	}
+	if overruled {
+		return errors.New("a later command has overruled this one; baton status shows what is in force")
 	}
 	if calledOff {
 		return fmt.Errorf("partition %d is no longer to move to %s, which has failed or been passed over by a later plan", req.Partition, Printable(req.Node))
@@ -62,6 +69,18 @@ func (o *Operator) Replan(ctx context.Context, req admin.Request) error {
 		o.printf("every role is in place (%s)\n", took)
 	}
 	return nil
+}
+
+// inForce reports whether the cluster has the setting that a request made. A node that is gone counts as drained.
+func inForce(req admin.Request, status *admin.Status) bool {
+	switch req.Op {
+	case admin.OpCopies:
+		return status.Copies == req.Copies && (req.MinCopies == 0 || status.MinCopies == req.MinCopies)
+	case admin.OpDrain, admin.OpUndrain:
+		inUse := slices.ContainsFunc(status.Nodes, func(n admin.Node) bool { return n.Name == req.Node && !n.Drained })
+		return inUse == (req.Op == admin.OpUndrain)
+	}
+	return true
 }
 
 func shows(status *admin.Status, move admin.Move) bool {
@@ -140,17 +159,23 @@ func (o *Operator) Remove(ctx context.Context, name string, dryRun bool) error {
 		return fmt.Errorf("the cluster has no node named %q", name)
 	}
 	o.widen(status)
+	unfinished := func(err error) error {
+		if ctx.Err() != nil {
+			return fmt.Errorf("interrupted before %s was known to be removed; run baton remove again", Printable(name))
+		}
+		return err
+	}
 	up := status.Nodes[i].Up
 	if up {
 		if err := o.Replan(ctx, admin.Request{Op: admin.OpDrain, Node: name, DryRun: dryRun}); err != nil {
-			return err
+			return unfinished(err)
 		}
 	}
 	if !up || !dryRun { // a dry run has drained nothing, so this would be refused
 		// The request is repeated if its answer is lost, as when the node that passed it on is the one that exits.
 		err := o.request(ctx, admin.Request{Op: admin.OpRemove, Node: name, DryRun: dryRun}, nil)
 		if err != nil && !errors.Is(err, client.Refusal(admin.NoSuchNode(name).Error())) {
-			return err
+			return unfinished(err)
 		}
 	}
 	if dryRun {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"example.com/baton/internal/cluster/admin"
@@ -96,16 +97,19 @@ func printUpgrade(w io.Writer, s *admin.Status) {
 		fmt.Fprintln(w)
 		table(w, gateways)
 	}
-	fmt.Fprintf(w, "\nthe cluster is at format level %d%s\n", s.Level, nextStep(s.Upgrade))
+	fmt.Fprintf(w, "\nthe cluster is at format level %d%s\n", s.Level, nextStep(s))
 }
 
-func nextStep(u *admin.Upgrade) string {
+func nextStep(s *admin.Status) string {
+	u := s.Upgrade
 	if u == nil {
 		return ", and there is nothing to finish"
 	}
 	lines := []string{", so any node or gateway can still go back"}
 	if u.Finishing {
 		lines = []string{fmt.Sprintf(", and is rising to %d by itself; there is no way back", u.To)}
+	} else if slices.ContainsFunc(s.Nodes, func(n admin.Node) bool { return n.Version == "" }) { // its folder may have the first stamp
+		lines = []string{"; if baton upgrade --finish has been tried, nothing may go back until every node answers"}
 	}
 	for _, task := range u.Left {
 		lines = append(lines, "to do: "+Printable(task))

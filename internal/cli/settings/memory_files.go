@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 )
 
 // A folder keeps its settings in two files. The program of format 3 does not start if MemoryFile has a setting that it
@@ -26,7 +27,11 @@ var formatThreeEntries = strings.Fields(configLoginsEntry + `
 	history-budget journal-size history-age hold-history idle-timeout failure-timeout rebuild-after log-format log-level
 	nodes partitions copies min-copies port zones`)
 
-func memoryFileOf(entry string) string {
+func memoryFileOf(entry, value string) string {
+	const leastTimeout = 50 * time.Millisecond // that the program of format 3 takes
+	if timeout, _ := time.ParseDuration(value); entry == "failure-timeout" && timeout < leastTimeout {
+		return NewerMemoryFile
+	}
 	if slices.Contains(formatThreeEntries, entry) {
 		return MemoryFile
 	}
@@ -35,7 +40,7 @@ func memoryFileOf(entry string) string {
 
 func readMemory(dir string) (map[string]string, error) {
 	all := map[string]string{}
-	for _, file := range []string{MemoryFile, NewerMemoryFile} {
+	for _, file := range []string{NewerMemoryFile, MemoryFile} { // an entry in both was last given to the older program
 		entries, err := readEntries(filepath.Join(dir, file))
 		if err != nil {
 			return nil, err
@@ -49,7 +54,7 @@ func readMemory(dir string) (map[string]string, error) {
 func writeMemory(dir string, all map[string]string) error {
 	for _, file := range []string{NewerMemoryFile, MemoryFile} {
 		path, entries := filepath.Join(dir, file), maps.Clone(all)
-		maps.DeleteFunc(entries, func(name, _ string) bool { return memoryFileOf(name) != file })
+		maps.DeleteFunc(entries, func(name, value string) bool { return memoryFileOf(name, value) != file })
 		if _, err := os.Lstat(path); file == NewerMemoryFile && len(entries) == 0 && errors.Is(err, fs.ErrNotExist) {
 			continue // an upgraded node must start on a full disk too
 		}

@@ -32,3 +32,15 @@ func TestNewerSettingsAreRememberedOutOfSightOfFormatThree(t *testing.T) {
 		t.Errorf("the older program would find %v, %v", old, err)
 	}
 }
+
+func TestAValueThatFormatThreeRefusesIsKeptOutOfItsSight(t *testing.T) {
+	dir := t.TempDir()
+	for _, step := range [][2]string{{"50ms", "50ms"}, {"35ms", ""}, {"1s", "1s"}} {
+		writeErr := writeMemory(dir, map[string]string{"failure-timeout": step[0]})
+		all, readErr := readMemory(dir)
+		old, err := readEntries(filepath.Join(dir, MemoryFile))
+		if err = errors.Join(writeErr, readErr, err); err != nil || all["failure-timeout"] != step[0] || old["failure-timeout"] != step[1] {
+			t.Errorf("%s is remembered as %v, and the older program finds %v: %v", step[0], all, old, err)
+		}
+	}
+}

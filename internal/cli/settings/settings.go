@@ -165,7 +165,7 @@ func (m *Memory) applyRemembered(names ...string) error {
 		if !ok {
 			continue
 		}
-		recalled, err := apply(m.flags, filepath.Join(m.dir, memoryFileOf(name)), map[string]any{name: text})
+		recalled, err := apply(m.flags, filepath.Join(m.dir, memoryFileOf(name, text)), map[string]any{name: text})
 		if errors.Is(err, errUnknown) {
 			return fmt.Errorf("%w: is the folder another command's, or a newer version's?", err)
 		} else if err != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/gateway"
@@ -84,7 +85,8 @@ func (s *session) forgetGateway() {
 	}
 }
 
-// Gateways lists those that have lately reported to this node.
+// Gateways lists those that have lately reported to this node. One of an older format level counts for as long as its link
+// lasts, since an upgrade must not be finished while it is only paused.
 func (srv *Server) Gateways() (gateways []admin.Gateway) {
 	now := srv.cfg.Host.Now()
 	srv.gatewaysMu.Lock()
@@ -94,6 +96,8 @@ func (srv *Server) Gateways() (gateways []admin.Gateway) {
 	for _, r := range reports {
 		if now.Sub(r.at) < gatewayReportLife {
 			gateways = append(gateways, r.Gateway)
+		} else if r.MaxLevel < format.Latest {
+			gateways = append(gateways, admin.Gateway{ID: r.ID, Name: r.Name, Program: r.Program, Uptime: r.Uptime})
 		}
 	}
 	return gateways
