@@ -2,9 +2,11 @@ package across
 
 // A long script may outlast a gateway's timeout, and so may the loans that it holds. A transaction that waits for either
 // is handed back before it commits, as a track's request is, so that its gateway can refuse it with no doubt. The
-// gateway of the script itself is told that it is running.
+// gateway of the script itself is told that it is running. One that has committed cannot go back, so its return has the
+// script undone and run again.
 
 import (
+	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
@@ -20,12 +22,14 @@ type delay struct {
 }
 
 // goesBack is called for a verdict of Wait, and reports whether the operation is to be handed back.
-func (r *runner) goesBack() bool {
+func (r *runner) goesBack(j *exec.Job) bool {
 	var due host.Instant
 	var why string
 	switch {
 	case !r.mayGoBack:
 		return false
+	case j.AwaitsExpiries(): // so its next sending will get further
+		due, why = r.began.Add(once.HoldUpTime), once.Expiring
 	case r.verdict.LentAt != 0:
 		due, why = max(r.began.Add(once.StaleHoldUpTime), r.verdict.LentAt.Add(once.StaleTime)), once.Busy
 	case r.loanSince != 0:
@@ -42,7 +46,16 @@ func (r *runner) goesBack() bool {
 }
 
 func isHandBack(status once.Status, answer []byte) bool {
-	return status == once.Retry && (string(answer) == once.Busy || string(answer) == once.OnLoan)
+	return status == once.Retry && (string(answer) == once.Busy || string(answer) == once.OnLoan || string(answer) == once.Expiring)
+}
+
+// hurry is for a return that waits for a long command.
+func (k *taking) hurry() {
+	if due := k.began.Add(once.StaleTime); k.Request.Now < due {
+		k.Task.RunBy(due)
+	} else if r := k.tie.Return(); r.Commit != 0 {
+		k.copy.Loans().MakeWayFor(r.Attempt, r.Loan)
+	}
 }
 
 // reporter returns the task that says that a job is running, for as long as it is on another thread.

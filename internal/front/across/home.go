@@ -107,7 +107,7 @@ func (t *transaction) open() (done bool) {
 		t.verdict = partition.Verdict{Outcome: partition.Wait, Until: obstacle.Until}
 	}
 	switch {
-	case t.verdict.Outcome == partition.Wait && !t.goesBack() && t.waits(t.verdict.Until):
+	case t.verdict.Outcome == partition.Wait && !t.goesBack(&t.req.Job) && t.waits(t.verdict.Until):
 		return false
 	case t.verdict.Outcome != partition.Go:
 		return t.answer(once.Retry, t.refusal())

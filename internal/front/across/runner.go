@@ -123,7 +123,10 @@ func (r *runner) Retry(j *exec.Job) (done bool) {
 	if r.Busy && r.running != nil {
 		r.reporter().RunBy(r.Request.Now.Add(once.HoldUpTime))
 	}
-	return r.verdict.Outcome != partition.Wait || r.goesBack() || !r.Park(min(r.verdict.Until, r.due), partition.Deadline) || r.Request.Now >= r.due
+	if k, isReturn := j.Part.(*taking); isReturn && r.verdict.LentAt != 0 {
+		k.hurry()
+	}
+	return r.verdict.Outcome != partition.Wait || r.goesBack(j) || !r.Park(min(r.verdict.Until, r.due), partition.Deadline) || r.Request.Now >= r.due
 }
 
 // Settle is never called, since operations poll their own gates.

@@ -54,8 +54,46 @@ func (c *Call) merge(u *sketch.Union, keys [][]byte) bool {
 	return true
 }
 
+// storeSketch logs the whole string, until a large Tx has spent more on that than the dense form takes. From then on it
+// keeps the key in that form, and logs the bytes that change.
 func (c *Call) storeSketch(s sketch.Sketch) {
-	c.Tx.SetString(c.Args[1], s, c.Tx.Get(c.Args[1]).Deadline())
+	key := c.Args[1]
+	if c.Tx.Rewrites(key)*len(s) >= sketch.DenseBytes {
+		var u sketch.Union
+		if u.Merge(s) == nil {
+			s = u.Dense()
+		}
+		if c.patchDifferences(key, s) {
+			return
+		}
+	}
+	c.Tx.SetString(key, s, c.Tx.Get(key).Deadline())
+	c.Tx.Rewrote(key)
+}
+
+// patchDifferences makes a key hold a dense sketch, and reports true, if that logs less than to put it.
+func (c *Call) patchDifferences(key []byte, s sketch.Sketch) bool {
+	old := c.Tx.Get(key).Bytes()
+	if len(old) != len(s) {
+		return false
+	}
+	var offsets []int
+	for i := range s {
+		if s[i] != old[i] {
+			offsets = append(offsets, i)
+		}
+	}
+	if offsets == nil { // a PFMERGE is a change all the same
+		offsets = []int{0}
+	}
+	if len(offsets)*(len(key)+patchBytes) > len(key)+len(s) {
+		return false
+	}
+	for _, i := range offsets {
+		_, err := c.Tx.Overwrite(key, i, s[i:i+1], store.LongBitmapBytes)
+		must(err)
+	}
+	return true
 }
 
 func pfAdd(c *Call) {

@@ -31,10 +31,11 @@ func (c *Call) badSubcommand() bool {
 	return c.fail("ERR unknown subcommand or wrong number of arguments for '" + clip(c.Args[1], 128) + "'. Try " + strings.ToUpper(c.name()) + " HELP.")
 }
 
-// greet notes that a consumer was seen, and creates it if need be.
-func greet(edit timeline.Edit, group, name []byte, now int64) {
+// greet notes that a consumer was seen, and creates it if need be. If its group is about to move, its row is logged
+// even unchanged: a change that began with the group's row would be taken for an XGROUP's (timeline.EventName).
+func greet(edit timeline.Edit, group, name []byte, now int64, groupMoves bool) {
 	consumer := timeline.Row{Kind: timeline.Consumer, Group: group, Consumer: name, ActiveMs: timeline.None}
-	if !edit.Find(&consumer) || consumer.SeenMs != now {
+	if !edit.Find(&consumer) || consumer.SeenMs != now || groupMoves {
 		consumer.SeenMs = now
 		edit.Set(&consumer)
 	}

@@ -172,9 +172,9 @@ func (c *Call) newClaim(name string) (k claim, ok bool) {
 	return k, ok && c.checkName(k.consumer)
 }
 
-func (k *claim) begin() {
+func (k *claim) begin(groupMoves bool) {
 	k.edit, k.start = timeline.Open(k.Tx, k.Args[1]), len(k.Out.Buf)
-	greet(k.edit, k.group, k.consumer, k.Tx.Now())
+	greet(k.edit, k.group, k.consumer, k.Tx.Now(), groupMoves)
 }
 
 // take claims an entry if it is pending and idle. If it is pending but has been deleted, it is forgotten instead.
@@ -271,7 +271,8 @@ func xclaim(c *Call) {
 	if !ok {
 		return
 	}
-	if k.begin(); group.ID.Before(last) {
+	moves := group.ID.Before(last)
+	if k.begin(moves); moves {
 		group.ID = last
 		k.edit.Set(&group)
 	}
@@ -331,7 +332,7 @@ func (k *claim) sweep(v timeline.View, first timeline.ID, count int) {
 		ids = append(ids, r.ID)
 	}
 	k.Out.Array(3)
-	for k.begin(); len(ids) > 0 && attempts > 0 && k.taken+len(forgotten) < count && k.room > 0; ids, attempts = ids[1:], attempts-1 {
+	for k.begin(false); len(ids) > 0 && attempts > 0 && k.taken+len(forgotten) < count && k.room > 0; ids, attempts = ids[1:], attempts-1 {
 		if k.take(ids[0]) {
 			forgotten = append(forgotten, ids[0])
 		}

@@ -154,7 +154,7 @@ func (r *read) arrive(tx *store.Tx) {
 	}
 	for _, key := range r.keys {
 		edit := timeline.Open(tx, key)
-		greet(edit, r.group, r.consumer, tx.Now())
+		greet(edit, r.group, r.consumer, tx.Now(), false)
 		edit.Done()
 	}
 }
@@ -295,7 +295,7 @@ func (r *read) deliver(c *Call, key []byte, v timeline.View, s timeline.Span, gr
 	edit := timeline.Open(c.Tx, key)
 	defer edit.Done()
 	if len(ids) == 0 || r.noAck {
-		greet(edit, r.group, r.consumer, now)
+		greet(edit, r.group, r.consumer, now, len(ids) > 0)
 	} else {
 		activate(edit, r.group, r.consumer, now)
 		for _, pending.ID = range ids {
@@ -328,7 +328,7 @@ func (r *read) redeliver(c *Call, key []byte, v timeline.View, s timeline.Span, 
 	}
 	c.Out.InsertArray(start, n)
 	edit := timeline.Open(c.Tx, key)
-	greet(edit, r.group, r.consumer, c.Tx.Now())
+	greet(edit, r.group, r.consumer, c.Tx.Now(), false)
 	for i := range given {
 		edit.Set(&given[i])
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/timeline"
 )
 
 func TestNewIDsNeverGoBack(t *testing.T) {
@@ -198,4 +199,23 @@ func TestPastTheMemoryLimitAGroupMustAcknowledgeToGoOn(t *testing.T) {
 	reads("NOACK COUNT 30 STREAMS k >", 30)
 	n.expect(`XACK k g 1 2 3 4 5 6 7 => :7`)
 	reads("STREAMS k >", 3)
+}
+
+func TestDeliveriesInOneMillisecondGiveNoKeyEvents(t *testing.T) {
+	n := newNode(t)
+	n.do("xgroup", "create", "k", "g", "0", "mkstream")
+	for _, id := range []string{"1", "2", "3", "4", "5"} {
+		n.do("xadd", "k", id, "f", "v")
+	}
+	const read = "xreadgroup group g c count 1 "
+	for _, request := range []string{read + "noack streams k >", read + "noack streams k >", read + "streams k >", "xclaim k g c 0 3 lastid 4", "xclaim k g c 0 9 lastid 5"} {
+		if n.do(strings.Fields(request)...); len(n.changes) == 0 {
+			t.Errorf("%s changed nothing", request)
+		}
+		for c := range record.Changes(n.changes) {
+			if event := timeline.EventName(&c); event != "" {
+				t.Errorf("%s gave %s", request, event)
+			}
+		}
+	}
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/baton/internal/front/gateway"
-	"example.com/baton/internal/testing/known"
 )
 
 // bystanders count in {a}count and b while a script runs.
@@ -165,14 +164,38 @@ func TestCommandsThatStartLateBehindALongScriptAreNotInDoubt(t *testing.T) {
 	c.expect(":1").says("EXISTS {a}count b", ":0")
 }
 
-func TestKnownIssueALongScriptAcrossPartitionsAwaitsAnotherAtItsLender(t *testing.T) {
+func TestALongScriptMakesWayForACommittedTransaction(t *testing.T) {
 	w := newWorld(t, gateway.Config{})
 	c := w.dial().says("SADD {b}set x y", ":2")
 	w.dawdle = time.Second
 	c.send("EVAL for~i=1,1e5~do~end~redis.call('SRANDMEMBER',KEYS[1])~return~redis.call('INCR',KEYS[2]) 2 {b}set {a}count")
 	w.pass(800 * ms)
-	other := w.dial().runLongScript(3 * time.Second)
-	reply := c.next()
-	known.Issue(t, strings.HasPrefix(reply.Text, "UNKNOWN"), "it got %s", reply)
+	other := w.dial().says("SADD {a}set x y", ":2")
+	var keepDawdling func()
+	keepDawdling = func() {
+		w.dawdle = 100 * ms
+		w.After(50*ms, keepDawdling)
+	}
+	keepDawdling()
+	other.send("EVAL for~i=1,30~do~for~j=1,1e5~do~end~redis.call('SRANDMEMBER',KEYS[1])~end~return~redis.call('INCR',KEYS[2]) 2 {a}set {a}runs")
+	c.expect(":1")
 	other.expect(":1").says("GET {a}count", `$"1"`)
+}
+
+func TestATransactionAcrossPartitionsOutwaitsDueFields(t *testing.T) {
+	t.Parallel()
+	for name, hot := range map[string]string{"at its home": "a", "at its lender": "b"} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, gateway.Config{})
+			c := w.dial().says("SINTER "+hot+" warm", "*[]", "MULTI", "+OK", "DEL {a}seats", "+QUEUED", "INCR b", "+QUEUED")
+			w.dial().holdUntilNow()
+			for _, m := range w.machines {
+				m.Disk().SyncLatency = 80 * ms // so a full journal is still saved within the timeout
+			}
+			began := w.Now()
+			if c.says("EXEC", "*[:1 :1]"); w.Now()-began < gateway.DefaultTimeout*5/4 {
+				t.Errorf("the fields had all gone in %v, so this shows nothing", w.Now()-began)
+			}
+		})
+	}
 }

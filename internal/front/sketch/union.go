@@ -75,6 +75,11 @@ func (u *Union) Sketch() Sketch {
 	if s := u.sparse(); s != nil {
 		return s
 	}
+	return u.Dense()
+}
+
+// Dense returns that form.
+func (u *Union) Dense() Sketch {
 	s := newSketch(denseForm, DenseBytes)
 	for i := 0; i < registers; i += 4 {
 		r := u.ranks[i : i+4]

@@ -198,6 +198,17 @@ func (ls Loans) Reserve(patience time.Duration) *Ticket {
 	return t
 }
 
+// MakeWayFor cancels any long script, if a loan is still open. No new one can be made while a script runs, so each run
+// is cancelled only for the loans that Reserve had no patience for.
+func (ls Loans) MakeWayFor(a record.Attempt, loan record.Index) {
+	c := ls.c
+	c.lock()
+	defer c.unlock()
+	if c.lead != nil && c.lead.desk != nil && c.lead.desk.Has(a, loan) {
+		c.cancelLongCommand()
+	}
+}
+
 // Active is a copy that leads, and is locked.
 type Active struct {
 	*ledger.Desk

@@ -28,7 +28,7 @@ const (
 // OverwritesInPlace reports whether writing so many bytes into v at an offset takes time only for those bytes and any zeros before them, as a rule.
 func (tx *Tx) OverwritesInPlace(v Value, offset, bytes, longBytes int) bool {
 	n := len(v.Bytes())
-	if v.Exists() && tx.loggedWhole[string(v.entry.key())] && bytes <= max(n, offset)/4 && tx.gapBytes+offset-n <= record.MaxBytes {
+	if v.Exists() && tx.Rewrites(v.entry.key()) > 0 && bytes <= max(n, offset)/4 && tx.gapBytes+offset-n <= record.MaxBytes {
 		return true
 	}
 	return n >= longBytes && bytes <= n/4 && offset <= n+maxGapBytes
@@ -64,10 +64,13 @@ func (tx *Tx) Rewrote(key []byte) {
 		return
 	}
 	if tx.loggedWhole == nil {
-		tx.loggedWhole = map[string]bool{}
+		tx.loggedWhole = map[string]int{}
 	}
-	tx.loggedWhole[string(key)] = true
+	tx.loggedWhole[string(key)]++
 }
+
+// Rewrites counts those of a key since the Tx has been large.
+func (tx *Tx) Rewrites(key []byte) int { return tx.loggedWhole[string(key)] }
 
 func (tx *Tx) applyOverwrite(c *record.Change) error {
 	p := tx.find(c.Key)

@@ -43,10 +43,10 @@ type Tx struct {
 	// Limit, if it is set after Begin, is the store's own limit on memory (room.go).
 	Limit        int64
 	bytesAtBegin int64
-	promised     int64           // its part of the arena's
-	refused      bool            // a write was left out for lack of memory
-	gapBytes     int             // of the zeros that Overwrite has added without logging them
-	loggedWhole  map[string]bool // the strings that it has rewritten since the Tx passed thriftyBytes
+	promised     int64          // its part of the arena's
+	refused      bool           // a write was left out for lack of memory
+	gapBytes     int            // of the zeros that Overwrite has added without logging them
+	loggedWhole  map[string]int // how often it has rewritten each string since the Tx passed thriftyBytes
 }
 
 // Begin starts a Tx that appends its changes to buf. One that changed anything
