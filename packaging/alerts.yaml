@@ -14,7 +14,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} actives on {{ $labels.instance }} are not serving."}
       - alert: BatonNoController
-        expr: max by (job) (baton_is_controller) == 0 or max by (job) (up{job="baton"}) == 0
+        expr: max by (job) (baton_is_controller) == 0 or (max by (job) (up{job="baton"}) unless max by (job) (baton_is_controller))
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "There is no controller, so a failed node would not be replaced."}

@@ -34,3 +34,13 @@ tests:
         exp_alerts:
           - exp_labels: {job: baton, severity: critical}
             exp_annotations: {summary: "There is no controller, so a failed node would not be replaced."}
+  # The only node that answers has an empty folder, and so no metrics of a cluster.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="baton",instance="a"}', values: 1x4}
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: BatonNoController
+        exp_alerts:
+          - exp_labels: {job: baton, severity: critical}
+            exp_annotations: {summary: "There is no controller, so a failed node would not be replaced."}

@@ -10,4 +10,4 @@
 
 **Test.** `TestARunSavesNoPositionOfAPartitionThatALaterRunHasTaken`, `TestARunDoesNotBringBackAPositionThatWasTakenBackAsItStarted`.
 
-**Cost.** A line for each partition in the file. Earlier releases ignore those and drop them, so the guard needs both runs to be of this one.
+**Cost.** A line for each partition in the file. Earlier releases ignore those and drop them, and a tester of this fix (a model) lost the same keys that way. So a run also exits if its entries are gone and the token is higher, even if the other run follows other partitions (`TestARunSavesNothingOnceALaterRunHasDroppedTheOwners`).

@@ -6,8 +6,8 @@
 
 **Cause.** Every critical rule needed a series from a live node.
 
-**Fix.** `BatonNoController` also fires when no node can be scraped.
+**Fix.** `BatonNoController` also fires when no node of the cluster can be scraped.
 
-**Test.** The last case of `e2e/testdata/alerts_test.yaml`.
+**Test.** The last two cases of `e2e/testdata/alerts_test.yaml`.
 
 **Cost.** None.

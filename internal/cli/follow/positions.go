@@ -164,6 +164,8 @@ func (f *positionFile) claim(stored *storedPositions) error {
 		switch now, known := stored.Positions[p]; {
 		case stored.Owners[p] > f.token:
 			return fmt.Errorf("a later run with the same file has taken partition %d over", p)
+		case f.claimed && stored.Owners[p] == 0 && stored.Token > f.token: // v0.4.0 drops the owners
+			return fmt.Errorf("a later run with the same file, of an earlier release, may have taken partition %d over", p)
 		case !f.claimed && known && !own.NeedsSnapshot && (now.NeedsSnapshot || now.Seq < own.Seq):
 			return fmt.Errorf("another run with the same file changed partition %d while this one was starting: start it again", p)
 		}

@@ -151,3 +151,17 @@ func TestARunDoesNotBringBackAPositionThatWasTakenBackAsItStarted(t *testing.T) 
 		t.Errorf("got %v, and left %v", err, start().positions)
 	}
 }
+
+func TestARunSavesNothingOnceALaterRunHasDroppedTheOwners(t *testing.T) {
+	first := overlappingRuns(t)()
+	saveErr := save(t, first, 1, 0, 10)
+	stored, readErr := first.read()
+	stored.Owners, stored.Token = nil, 2 // as v0.4.0 does
+	text, err := json.Marshal(stored)
+	if err := errors.Join(saveErr, readErr, err, os.WriteFile(first.path, text, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if save(t, first, 1, 0, 20) == nil {
+		t.Error("a run that sinks may ignore has saved its position")
+	}
+}
