@@ -10,4 +10,6 @@
 
 **Test.** `TestALinkDoesNotWaitForOthersUploads`.
 
-**Cost.** A node may hold one request of up to 32 MiB, and one of 2 MiB, beyond its allowance. A link that itself uploads slowly still holds the lane from the others.
+**Cost.** A node may hold one request of up to 32 MiB, and one of 2 MiB, beyond its allowance.
+
+**Second fix.** A link that itself uploaded slowly held the lane from all others, and any user may open one. Each user now has a lane, so that cost is for each user who has a link. One user's links still take turns. `TestALinkDoesNotWaitForTheUploadsOfAnotherUsersLinks` guards it.

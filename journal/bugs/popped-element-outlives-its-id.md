@@ -11,3 +11,6 @@
 **Test.** `TestAPoppedElementOutlastsALongCut`.
 
 **Cost.** One small record after a partition's last such write. A cut of over a day still loses the element: nothing tells a node whether a gateway is dead.
+
+**What is left.** An element is also lost if its gateway dies between the pop and the reply, which `TestKnownIssueAnElementIsLostWithItsGateway` shows. No node can mend that. Take two runs in which the gateway dies just before it writes the reply, and just after.
+The nodes see the same in both, so they either lose the element in the first, or give it out twice in the second. A gateway that is cut off looks like a dead one, and the replies of those cannot be kept for ever.

@@ -27,4 +27,6 @@ So once a read has had to wait, later reads of keys with its length and start fi
 - One read that waits slows all keys of its length and first 8 bytes, for as long as the gateway runs. Their `GET`s fell by 10 to 30%.
 - Each read of a pipeline waits afresh. 1,000 `GET`s of a key whose channel had subscribers coming and going took 0.1 and 0.7 s, against 3 ms.
 
-**What is left.** Nothing orders two gateways, or a node's own connections. `TestKnownIssueAReadPassesASubscriptionOnAnotherGateway` shows the first. And until a gateway has held one such read, one can pass a subscription that is still in its socket.
+**What is left.** Nothing orders two gateways, or a node's own connections. `TestKnownIssueAReadPassesASubscriptionOnAnotherGateway` shows the first. And until a gateway has held one such read, one can pass a subscription that is still in its socket (`TestKnownIssueAGatewaysFirstReadPassesASubscriptionThatIsUnreadInItsSocket`). To rule that out, every read would have to poll, at the cost above. To end the slowdown after a time would bring that window back each time. Neither was built.
+
+**Second fix.** A read also passed a subscription that had over 16 KiB of others ahead of it. While a subscriber's run of changes goes on past what has been read, its user's reads of such keys now wait for the rest to be listed. `TestAReadFollowsASubscriptionThatHasManyAheadOfIt` guards it. A mass subscription can hold those reads for up to a timeout.

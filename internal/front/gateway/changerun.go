@@ -9,6 +9,8 @@ type changeRun struct {
 	current     queuedChange // zero once it is answered
 	queued      []queuedChange
 	queuedBytes int
+	// rest stands for the subscriptions that may follow, while the run goes on past what has been read ahead.
+	rest listed
 }
 
 type queuedChange struct {
@@ -23,16 +25,21 @@ func (c *client) extendRun() {
 	if c.changes == nil {
 		c.changes = new(changeRun)
 	}
+	c.listRest(c.listQueued())
+}
+
+// listQueued reports whether the run goes on past the input that it may look at.
+func (c *client) listQueued() (goesOn bool) {
 	r, input := c.changes, c.Socket.Input()
 	input = input[:min(len(input), readAheadBytes)]
 	for parser := new(resp.Parser); r.queuedBytes < len(input); {
 		args, size, _ := parser.Parse(input[r.queuedBytes:])
 		if len(args) == 0 {
-			return
+			break
 		}
 		spec, _ := c.state.Lookup(args)
 		if spec == nil || !changesSubscriptions(spec) && spec.Name != "ping" {
-			return
+			return false
 		}
 		next := queuedChange{bytes: size}
 		if spec.Name == "subscribe" || spec.Name == "ssubscribe" {
@@ -41,6 +48,17 @@ func (c *client) extendRun() {
 			}
 		}
 		r.queued, r.queuedBytes = append(r.queued, next), r.queuedBytes+size
+	}
+	return r.underWay() && (c.Socket.Buffered() > len(input) || c.Socket.Unread())
+}
+
+func (c *client) listRest(goesOn bool) {
+	switch r, u := c.changes, &c.worker.unconfirmed; {
+	case goesOn && r.rest.element == nil:
+		r.rest = u.add(userName{c.account.user, anyName})
+	case !goesOn && r.rest.element != nil:
+		u.remove(r.rest)
+		r.rest = listed{}
 	}
 }
 
@@ -60,7 +78,9 @@ func (c *client) unlistCurrent() {
 	for _, l := range c.changes.current.channels {
 		c.worker.unconfirmed.remove(l)
 	}
-	c.changes.current = queuedChange{}
+	if c.changes.current = (queuedChange{}); !c.changes.underWay() {
+		c.listRest(false)
+	}
 }
 
 func (c *client) endRun() {

@@ -202,3 +202,14 @@ func TestALinkDoesNotWaitForOthersUploads(t *testing.T) {
 		c.says("SET a "+strings.Repeat("v", 3<<20), "+OK", "STRLEN a", fmt.Sprint(":", 3<<20))
 	}
 }
+
+func TestALinkDoesNotWaitForTheUploadsOfAnotherUsersLinks(t *testing.T) {
+	w := newWorld(t, gateway.Config{Users: shop()})
+	dial := w.dialer("a")
+	c := w.dial().says("AUTH shop pohs", "+OK", "SET a 0", "+OK")
+	for range 8 {
+		dial().says("AUTH root toor", "+OK", "ONCE.OPEN 1 0", "*[…").raw("*3\r\n$3\r\nSET\r\n$1\r\na\r\n$15000000\r\nslowly")
+	}
+	w.pass(100 * ms)
+	c.says("SET a "+strings.Repeat("v", 3<<20), "+OK")
+}

@@ -70,3 +70,25 @@ func TestKnownIssueADrainCutsAPipelineThatStallsForLong(t *testing.T) {
 	_, err := c.receive()
 	known.Issue(t, err != nil, "its second command got %v", err)
 }
+
+func TestKnownIssueAGatewaysFirstReadPassesASubscriptionThatIsUnreadInItsSocket(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	w.ShortIO = 0
+	caller, sub, far := w.dial(), w.dial(), w.keyApartFrom("a")
+	w.Slow(w.front, w.active(far), 100*ms, 0)
+	w.inOneRound([]*conn{caller, sub, caller}, []string{"PING"}, []string{"SUBSCRIBE " + far, "SUBSCRIBE a"}, []string{"GET a"})
+	count := caller.expect("+PONG", "_").send("PUBLISH a 42").next()
+	known.Issue(t, count.String() == ":0", "PUBLISH gave %s", count)
+}
+
+func TestKnownIssueAnElementIsLostWithItsGateway(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	direct, c := w.dialer("q")(), w.dial().says("RPUSH q job", ":1")
+	w.Slow(w.active("q"), w.front, 100*ms, 0)
+	c.send("LPOP q")
+	w.pass(50 * ms)
+	w.front.Process().Kill()
+	_, err := c.receive()
+	left := direct.send("LLEN q").next()
+	known.Issue(t, err != nil && left.String() == ":0", "LPOP got %v, and LLEN gives %s", err, left)
+}

@@ -37,6 +37,9 @@ type unconfirmed struct {
 // userName is a channel or key, as one user names it.
 type userName struct{ user, name string }
 
+// anyName is listed for a subscriber that has sent more changes than have been read.
+const anyName = ""
+
 // listed is an entry of unconfirmed.
 type listed struct {
 	userName
@@ -99,29 +102,32 @@ func (c *client) awaitsSubscriptions(st *step) bool {
 		return false
 	}
 	for key := range st.spec.Keys(st.args) {
-		if u.anyRaced.Load() && u.shape(key).Load() && c.awaitsPoll() {
+		if u.anyRaced.Load() && u.shape(key).Load() && (c.awaitsPoll() || c.follows([]byte(anyName), &c.behind.lastRun)) {
 			return c.waitsInTime()
 		}
-		serial, last := u.oldest(c.account.user, key)
-		if serial == 0 {
-			continue
-		}
-		u.shape(key).Store(true)
-		u.anyRaced.Store(true)
-		if c.behind.last == 0 {
-			c.behind.last = last
-		}
-		if serial <= c.behind.last {
+		if c.follows(key, &c.behind.last) {
+			u.shape(key).Store(true)
+			u.anyRaced.Store(true)
 			return c.waitsInTime()
 		}
 	}
 	return false
 }
 
+// follows reports whether a name is listed with a serial up to a bound, which it sets the first time.
+func (c *client) follows(name []byte, bound *uint64) bool {
+	serial, last := c.worker.unconfirmed.oldest(c.account.user, name)
+	if serial != 0 && *bound == 0 {
+		*bound = last
+	}
+	return serial != 0 && serial <= *bound
+}
+
 // behind is what a client's next command has to wait for. Whatever comes later cannot add to that.
 type behind struct {
-	poll *poll  // or nil
-	last uint64 // the serial of a subscription, or 0
+	poll *poll // or nil
+	// The serials of a subscription and of a listing of anyName, or 0.
+	last, lastRun uint64
 }
 
 // poll has each worker act on all the input that reached it before a client's.

@@ -142,3 +142,20 @@ func TestAReadWaitsForASubscriptionNoLongerThanItsTimeout(t *testing.T) {
 	w.pass(10 * ms)
 	w.takesAtMost(gateway.DefaultTimeout+20*ms, func() { w.dial().says("GET a", "_") })
 }
+
+func TestAReadFollowsASubscriptionThatHasManyAheadOfIt(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	w.ShortIO = 0 // or the subscriber would seem to have stopped reading
+	caller, sub := w.dial(), w.dial()
+	w.Slow(w.front, w.active("a"), ms, 0)
+	for i, ahead := range []int{1, 100} { // the first shows the gateway that such keys are read
+		var commands []string
+		for n := range ahead {
+			commands = append(commands, fmt.Sprintf("SUBSCRIBE {a}%0500d", n))
+		}
+		result := fmt.Sprint("{a}result", i)
+		sub.send(append(commands, "SUBSCRIBE "+result)...)
+		w.pass(ms)
+		caller.says("GET "+result, "_").says("PUBLISH "+result+" 42", ":1")
+	}
+}

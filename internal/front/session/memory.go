@@ -45,7 +45,7 @@ func (s *session) MayKeep(more int) bool {
 // expectInput asks for the buffer that an incomplete request is known to need.
 //
 // A link carries many clients' commands, which must not all wait for other connections' slow uploads. So links also
-// take turns in a lane of their own, each until its request has run.
+// take turns in a lane of their own, each until its request has run. Any user may open a link, so each has a lane.
 func (s *session) expectInput() {
 	inLane := s.expected > 0 && s.lane.Bytes() > 0
 	if s.expected, s.starved = 0, false; len(s.Socket.Input()) > 0 && !s.Socket.Keeps(s.Parser.Needs()) {
@@ -53,6 +53,9 @@ func (s *session) expectInput() {
 		mayEnter := s.link != nil && s.link.Bytes < laneBytes
 		if mayEnter && !inLane && s.lane.Bytes() > 0 {
 			s.lane.Release() // that turn was the last request's
+		}
+		if mayEnter && s.lane.Bytes() == 0 && !s.lane.Waiting() {
+			s.lane = s.srv.Allowance.Lane(s.Client.Labels().User, s.Task)
 		}
 		granted := !inLane && s.requests.Ask(s.requestBytes(buffer)) || (inLane || mayEnter) && s.lane.Ask(buffer)
 		if s.starved = !granted; granted {

@@ -79,7 +79,7 @@ func newSession(srv *Server, w *worker, id uint64, c host.Conn, rights auth.Righ
 	s.fewestCopies = anyCopies
 	s.standing = srv.Allowance.Claim(allowance.Standing, s.Task)
 	s.requests, s.replyClaim = srv.Allowance.Claim(allowance.Requests, s.Task), srv.Allowance.Claim(allowance.Replies, s.Task)
-	s.lane = srv.Allowance.Claim(allowance.Lane, s.Task)
+	s.lane = srv.Allowance.Lane("", s.Task)
 	return s
 }
 

@@ -37,8 +37,6 @@ const (
 	Standing
 	// Recalled is for the strings that a stream keeps between batches, to save work. Only Try for it.
 	Recalled
-	// Lane is for one large request of a link, when Requests has no room. Its pools have no size, so one claim goes at a time.
-	Lane
 	uses
 )
 
@@ -49,6 +47,9 @@ var sixteenths = [uses][2]int64{Requests: {1, 3}, Replies: {2, 6}, Batches: {1, 
 type Allowance struct {
 	bytes int64
 	pools [uses][2]pool
+
+	mu    rank.Mutex[rank.Leaf]
+	lanes map[string]*[2]pool // by user
 }
 
 type pool struct {
@@ -65,7 +66,7 @@ type pool struct {
 
 // New returns an allowance of so many bytes.
 func New(bytes int64) *Allowance {
-	a := &Allowance{bytes: bytes}
+	a := &Allowance{bytes: bytes, lanes: map[string]*[2]pool{}}
 	for use := range a.pools {
 		for i := range a.pools[use] {
 			a.pools[use][i].size = bytes / 16 * sixteenths[use][i]
@@ -111,6 +112,17 @@ type Claim struct {
 
 // Claim returns a claim to nothing.
 func (a *Allowance) Claim(use Use, w Waker) Claim { return Claim{pools: &a.pools[use], waker: w} }
+
+// Lane returns a claim for one large request of a user's link, when Requests has no room. A lane's pools have no size, so
+// one claim goes at a time.
+func (a *Allowance) Lane(user string, w Waker) Claim {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.lanes[user] == nil {
+		a.lanes[user] = new([2]pool)
+	}
+	return Claim{pools: a.lanes[user], waker: w}
+}
 
 func (c *Claim) poolFor(bytes int64) *pool {
 	if bytes > largeBytes {
