@@ -3,9 +3,12 @@ package e2e_test
 import (
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"regexp"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -181,4 +184,27 @@ func TestATransactionsUnknownScriptGetsNoResultAfterAHiddenCrash(t *testing.T) {
 		crew.awaitProgress()
 	}
 	crew.end()
+}
+
+func TestTheGatewayAfterAHiddenCrashKeepsToItsPredecessorsCluster(t *testing.T) {
+	c, other := testcluster.New(t, testcluster.Options{Nodes: 3, Partitions: 8}), succeeds(testcluster.Start(t.Context(), testcluster.Options{Nodes: 1, Partitions: 8, Dir: t.TempDir()}))(t)
+	defer other.Close()
+	seed, leadsTo := succeeds(net.Listen("tcp", "127.0.0.1:0"))(t), new(atomic.Value)
+	defer seed.Close()
+	leadsTo.Store(c.Node(0).Addr)
+	go func() {
+		for near, err := seed.Accept(); err == nil; near, err = seed.Accept() {
+			if far, err := net.Dial("tcp", leadsTo.Load().(string)); err == nil {
+				go func() { _, _ = io.Copy(far, near); _ = far.Close() }()
+				go func() { _, _ = io.Copy(near, far); _ = near.Close() }()
+			}
+		}
+	}()
+	g := succeeds(c.StartGateway(t.Context(), "--addr", seed.Addr().String(), testcluster.HandoverFlag, "--timeout=30s", "--supervise", "--hide-crashes"))(t)
+	app := steadfast(t, redis.Options{Addr: g.Addr})
+	noError(t, app.Set(t.Context(), "seat", "ada", 0).Err())
+	crash(t, g, func() { leadsTo.Store(other.Node(0).Addr) })
+	if got := app.Get(t.Context(), "seat"); got.Val() != "ada" {
+		t.Errorf("got %s", got)
+	}
 }

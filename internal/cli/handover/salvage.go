@@ -63,6 +63,8 @@ func (k *Keeper) Salvage(ctx context.Context, g *gateway.Gateway, nodes Nodes) (
 		orphans = append(orphans, orphan{held.socket, m})
 	}
 	err = g.Prepare(&gateway.Briefing{LastID: lastID})
+	known := k.Briefing().Nodes // the seeds may all have been retired
+	nodes.Addrs = slices.Concat(nodes.Addrs, known[:min(len(known), 8)])
 	settle(ctx, seriesOf(orphans), nodes)
 	for _, o := range orphans {
 		if len(o.moved.Remains.Unanswered) > 0 {

@@ -2,11 +2,14 @@ package handover
 
 import (
 	"cmp"
+	"encoding/json"
 	"net"
 	"strconv"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
+	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/front/trail"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/system"
@@ -14,7 +17,8 @@ import (
 
 // A gateway that has crashed can hand nothing over. So it has its supervisor keep a second descriptor of each port and
 // connection, and of the memory that holds its trails. The supervisor knows them only by name, and gives them all to the
-// gateway that it starts next. A port's name is its role, and a connection's its trail's slot.
+// gateway that it starts next. A port's name is its role, and a connection's its trail's slot. In place of an address, the
+// memory has a briefing.
 
 const trailsName = "trails"
 
@@ -34,6 +38,7 @@ func Collect(conn *net.UnixConn, left *Store) *Store {
 		case err != nil:
 			return s
 		case m.Port != nil:
+			s.drop(m.Port.Role)
 			s.hold(m.Port.Role, m.Port.Addr, socket)
 		default:
 			s.drop(Role(m.Released))
@@ -53,6 +58,10 @@ type Keeper struct {
 	*trail.Memory
 	wire wire
 	left Ports // by a predecessor that crashed: its trails and connections
+
+	file     system.Descriptor // of the memory
+	mu       sync.Mutex
+	briefing string // the last that was kept
 }
 
 // NewKeeper takes what the supervisor has kept, and gives ports their share.
@@ -69,18 +78,39 @@ func NewKeeper(conn *net.UnixConn, connections int, ports *Ports) (*Keeper, erro
 		case Plain, Cluster, HTTP, Successors:
 			ports.hold(m.Port.Role, m.Port.Addr, socket)
 		default:
-			k.left.hold(m.Port.Role, "", socket)
+			k.left.hold(m.Port.Role, m.Port.Addr, socket)
 		}
 	}
 	file, err := system.SharedMemory(trail.Size(connections))
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
 	if k.Memory, _, err = openTrails(file); err != nil {
+		file.Close()
 		return nil, err
 	}
-	return k, k.wire.send(&message{Port: &port{Role: trailsName}}, file)
+	k.file, k.briefing = file, k.left.held[trailsName].addr
+	return k, k.wire.send(&message{Port: &port{trailsName, k.briefing}}, file)
+}
+
+// Briefing implements gateway.Keeper.
+func (k *Keeper) Briefing() *gateway.Briefing {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	b := new(gateway.Briefing)
+	_ = json.Unmarshal([]byte(k.briefing), b) // there may be none
+	return b
+}
+
+// KeepBriefing implements gateway.Keeper.
+func (k *Keeper) KeepBriefing(b *gateway.Briefing) {
+	text, _ := json.Marshal(b) // it has only plain fields
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.briefing != string(text) {
+		k.briefing = string(text)
+		_ = k.wire.send(&message{Port: &port{trailsName, k.briefing}}, k.file) // a supervisor that does not hear it keeps nothing
+	}
 }
 
 func openTrails(file system.Descriptor) (_ *trail.Memory, unmap func(), _ error) {

@@ -79,6 +79,7 @@ func RunGateway(ctx context.Context, s *GatewaySettings, memory *settings.Memory
 	p.consumers = consume.New(p.trusted.Load, p.log)
 	defer p.consumers.Close()
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
+	go boundGarbage(ctx, int64(s.BufferLimit))
 	if err := p.start(); err != nil {
 		return err
 	}

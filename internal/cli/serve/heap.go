@@ -25,6 +25,28 @@ func heapLimit(h heap, target int64) int64 {
 	return max(target, int64(h.live+garbage+runtimeBytes)/step*step)
 }
 
+// limitHeap sets that limit, unless the operator has set one, and returns the heap as it then is.
+func limitHeap(h heap, target int64) heap {
+	if limit := heapLimit(h, target); limit != int64(h.limit) && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(limit)
+		return readHeap()
+	}
+	return h
+}
+
+// boundGarbage keeps a gateway near its limit on buffers. A flood's garbage would otherwise take several times that.
+func boundGarbage(ctx context.Context, bufferBytes int64) {
+	const otherBytes = 64 << 20
+	for ctx.Err() == nil {
+		collected := nextCollection()
+		limitHeap(readHeap(), bufferBytes+ballastBytes+otherBytes)
+		select {
+		case <-ctx.Done():
+		case <-collected:
+		}
+	}
+}
+
 // heap is the runtime's account of it, in bytes but for percent.
 type heap struct{ allocated, objects, free, goal, live, limit, percent, scanned uint64 }
 
@@ -74,10 +96,7 @@ func tendHeap(ctx context.Context, pages *hugePages) {
 			debug.SetGCPercent(int(percent))
 			h = readHeap()
 		}
-		if limit := heapLimit(h, heapTarget.Load()); limit != int64(h.limit) && os.Getenv("GOMEMLIMIT") == "" {
-			debug.SetMemoryLimit(limit)
-			h = readHeap()
-		}
+		h = limitHeap(h, heapTarget.Load())
 		growing := h.allocated - allocated
 		if ticked {
 			allocated, grown = allocated+growing, growing

@@ -58,10 +58,12 @@ func (g *Gateway) Briefing() *Briefing {
 			}
 		}
 	})
-	g.cluster.with(func(p *public.Pin) {
-		b.Cluster, b.History, b.Nodes = p.Identity().Cluster, p.Identity().History, p.Addrs()
-	})
+	g.cluster.with(b.nameCluster)
 	return b
+}
+
+func (b *Briefing) nameCluster(p *public.Pin) {
+	b.Cluster, b.History, b.Nodes = p.Identity().Cluster, p.Identity().History, p.Addrs()
 }
 
 func (a *account) written() (partitions []int) {

@@ -167,6 +167,11 @@ func (a *account) shareNodes() {
 			maps.DeleteFunc(a.cluster.refused, func(addr string, _ refusal) bool { return !p.Knows(addr) })
 		}
 	})
+	if keeper := a.cfg.Keeper; keeper != nil {
+		var b Briefing
+		a.cluster.with(b.nameCluster)
+		keeper.KeepBriefing(&b)
+	}
 }
 
 // seek dials every address that any account knows, if this one follows no map. Its own may all have been retired.

@@ -142,7 +142,9 @@ func Start(h host.Host, cfg Config, plain, cluster host.Listener) (*Gateway, err
 	g := &Gateway{cfg: cfg, host: knockingHost{h}, began: h.Now(), scripts: new(script.Cache), uploads: allowance.New(cfg.BufferBytes)}
 	g.roster.SetLimit(cfg.MaxConnections)
 	g.budget.limit, g.id = cfg.BufferBytes, h.Random()
-	g.cluster.start(cfg.Nodes)
+	if g.cluster.start(cfg.Nodes); cfg.Keeper != nil {
+		_ = g.cluster.inherit(cfg.Keeper.Briefing()) // it has found no other yet
+	}
 	if err := g.startWorkers(); err != nil {
 		return nil, err
 	}

@@ -398,7 +398,11 @@ func (q *queue) finish(r *request, a *once.Answer) {
 	case a.Status == once.Skipped && len(reply) == 0 && r.pop == nil: // settleDoubts has disarmed it
 		r.client.fail(r, command.ErrTextDiskFull)
 	default:
-		r.client.answer(r, reply)
+		c := r.client
+		if c.answer(r, reply); len(reply) > smallBytes && !c.Closed() {
+			c.worker.lent.end()
+			c.charge(c.memory()) // at once, or a shared reply could be copied for every client within a round
+		}
 	}
 }
 

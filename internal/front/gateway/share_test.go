@@ -1,6 +1,8 @@
 package gateway_test
 
 import (
+	"log/slog"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -103,4 +105,41 @@ func TestSharedReadsOutlastTheirTwinsClientAndItsNode(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALongReplyIsNotCopiedForAllWhoShareItAtOnce(t *testing.T) {
+	const clients, size = 200, 1 << 20
+	var most uint64
+	noteHeap := func([]byte) {
+		if most == 0 { // as the first client is closed
+			most = liveHeap()
+		}
+	}
+	w := newSerialWorld(t, gateway.Config{BufferBytes: 8 << 20, ShareAbove: 1, Log: slog.New(slog.NewTextHandler(writerFunc(noteHeap), &slog.HandlerOptions{Level: slog.LevelWarn}))})
+	w.ShortIO = 0
+	w.dial().says("SET a "+strings.Repeat("v", size), "+OK")
+	var crowd []*conn
+	for range clients {
+		crowd = append(crowd, w.dial().says("PING", "+PONG"))
+	}
+	most = 0
+	before := liveHeap()
+	w.inOneRound(crowd, slices.Repeat([][]string{{"GET a"}}, clients)...)
+	if w.await(func() bool { return most > 0 }); most > before+clients*size/4 {
+		t.Errorf("it held %d MiB", (most-before)>>20)
+	}
+}
+
+type writerFunc func([]byte)
+
+func (f writerFunc) Write(b []byte) (int, error) {
+	f(b)
+	return len(b), nil
+}
+
+func liveHeap() uint64 {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&m)
+	return m.HeapAlloc
 }

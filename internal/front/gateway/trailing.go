@@ -29,6 +29,10 @@ type Keeper interface {
 	Keep(host.Socket) *trail.Trail
 	Drop(*trail.Trail)
 	KeepScript(hash string, source []byte)
+	// KeepBriefing is given one that names only the cluster.
+	KeepBriefing(*Briefing)
+	// Briefing returns the last of those, which at first is a predecessor's, or else an empty one.
+	Briefing() *Briefing
 }
 
 // trailing is a client's part in that.

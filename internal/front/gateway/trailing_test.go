@@ -31,6 +31,10 @@ func (k *keeper) Keep(s host.Socket) *trail.Trail {
 
 func (*keeper) Drop(*trail.Trail) {}
 
+func (*keeper) Briefing() *gateway.Briefing { return new(gateway.Briefing) }
+
+func (*keeper) KeepBriefing(*gateway.Briefing) {}
+
 func (k *keeper) Read(p []byte) (n int, more bool, err error) {
 	n, more, err = k.Socket.Read(p)
 	k.read += uint64(n)
