@@ -10,31 +10,35 @@ import (
 // Otherwise the client would give up before the gateway, and send them again.
 
 // held is the latest period in which a client's next command could not start. Until it ends, ended is Never.
-type held struct{ began, ended host.Instant }
+type held struct {
+	began, ended host.Instant
+	worked       time.Duration // the client's, when it began
+}
 
 // fixDue is called when the next command has to wait for a window.
 func (c *client) fixDue() {
-	if c.waiting.heldAt, c.waiting.due = c.worker.now, c.due(); c.held.ended == host.Never {
+	c.waiting.due, c.waiting.worked = c.nextTimeout()
+	if c.waiting.heldAt = c.worker.now; c.held.ended == host.Never {
 		c.waiting.heldAt = c.held.began
 	}
 }
 
-// heldSince returns when the timeout of the next command began.
-func (c *client) heldSince() host.Instant {
-	if c.held.ended >= c.worker.now {
-		return c.held.began
+// nextTimeout returns when a command that starts now times out, and how long the client had worked when that timeout began.
+// If it has waited for other commands rather than for its own partition, it gets long enough for a healthy one to answer.
+func (c *client) nextTimeout() (due host.Instant, worked time.Duration) {
+	switch now, timeout := c.worker.now, c.worker.cfg.Timeout; {
+	case c.held.ended < now:
+		return now.Add(timeout), c.worked
+	case c.held.ended == host.Never && c.held.began == c.waiting.heldAt:
+		return c.waiting.due, c.waiting.worked
+	default:
+		return max(c.held.began.Add(timeout), now.Add(timeout/10)), c.held.worked
 	}
-	return c.worker.now
 }
 
-// due is when a command that starts now times out. If it has waited for other commands rather than for its own
-// partition, it gets long enough for a healthy one to answer.
 func (c *client) due() host.Instant {
-	timeout := c.worker.cfg.Timeout
-	if c.held == (held{c.waiting.heldAt, host.Never}) {
-		return c.waiting.due
-	}
-	return max(c.heldSince().Add(timeout), c.worker.now.Add(timeout/10))
+	due, _ := c.nextTimeout()
+	return due
 }
 
 // headDue is when the client's oldest request times out. While its partition goes on answering, the time that the
@@ -42,12 +46,20 @@ func (c *client) due() host.Instant {
 func (c *client) headDue() host.Instant { return c.dueOf(c.head) }
 
 // dueOf is that for any request. For a later one it may yet grow.
-func (c *client) dueOf(r *request) host.Instant {
+func (c *client) dueOf(r *request) host.Instant { return c.putOff(r.due, r.worked, r.queue) }
+
+// dueIn is that for the next command, which has yet to start in a queue.
+func (c *client) dueIn(q *queue) host.Instant {
+	due, worked := c.nextTimeout()
+	return c.putOff(due, worked, q)
+}
+
+func (c *client) putOff(due host.Instant, worked time.Duration, q *queue) host.Instant {
 	since := c.turnAt
-	if r.queue != nil {
-		since = min(since, r.queue.answeredAt)
+	if q != nil {
+		since = min(since, q.answeredAt)
 	}
-	return max(r.due, min(r.due.Add(c.worked-r.worked), since.Add(c.worker.cfg.Timeout)))
+	return max(due, min(due.Add(c.worked-worked), since.Add(c.worker.cfg.Timeout)))
 }
 
 // oldestWait returns how much of its timeout the oldest unanswered command has used, if there is one.
@@ -64,7 +76,7 @@ func (c *client) oldestWait() (waited time.Duration, waits bool) {
 // resumeWait counts the time for which the client's input has waited at another gateway.
 func (c *client) resumeWait(waited time.Duration) {
 	if waited > 0 {
-		c.held = held{c.worker.now.Add(-min(waited, c.worker.cfg.Timeout)), host.Never}
+		c.held = held{c.worker.now.Add(-min(waited, c.worker.cfg.Timeout)), host.Never, c.worked}
 		c.backlogSince = c.held.began.Add(c.worker.cfg.Timeout / 20) // which leaves time for a first map
 	}
 }

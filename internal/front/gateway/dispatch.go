@@ -57,7 +57,7 @@ func (c *client) dispatch(args [][]byte, text []byte) (started bool) {
 		st.mayPublish = spec.MayPublish(args, c.worker.scripts)
 		if c.verdict = c.judge(&st); c.verdict == waits {
 			if c.held.ended != host.Never {
-				c.held = held{c.worker.now, host.Never}
+				c.held = held{c.worker.now, host.Never, c.worked}
 			}
 			return false
 		}

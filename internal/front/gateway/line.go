@@ -3,6 +3,7 @@ package gateway
 import (
 	"container/heap"
 	"slices"
+	"time"
 
 	"example.com/baton/internal/platform/host"
 )
@@ -35,6 +36,7 @@ type waiting struct {
 	until  host.Instant // when it looks again, if its turn has not come
 	// due is when the last command that waited for a window times out, and heldAt when it was first held (deadline.go).
 	heldAt, due host.Instant
+	worked      time.Duration // goes with due
 }
 
 func (l *line) join(c *client, weight int, until host.Instant) {

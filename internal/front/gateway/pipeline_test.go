@@ -81,3 +81,26 @@ func TestAPipelineOfMostlyReadsLogsFewOfThem(t *testing.T) {
 		t.Errorf("reading 47 MiB took %d MiB of the disk", (active.Disk().Used()-before)>>20)
 	}
 }
+
+func TestALonePipelineOfSlowScriptsRunsWhole(t *testing.T) {
+	const count = 700
+	w := newWorld(t, gateway.Config{RefuseAfter: gateway.DefaultRefuseAfter})
+	c := w.dial().says("SADD {a}set x y", ":2")
+	for range 50 { // after which it may have many commands under way
+		c.says("SET a 0", "+OK")
+	}
+	w.dawdleEach = 30 * ms
+	c.sendAll(slices.Repeat([]string{longScript}, count))
+	for i := range count {
+		c.expect(fmt.Sprint(":", i+1))
+	}
+}
+
+func TestABlockingReadStartsOnceAPartitionThatTimedOutIsBack(t *testing.T) {
+	w := newWorld(t, gateway.Config{Timeout: 40 * ms}) // which is less than a failover takes
+	c, active := w.dial().says("XADD jobs 1 n 1", `$"1-0"`), w.active("jobs")
+	active.Process().Pause()
+	c.says("GET {jobs}a", "-UNAVAILABLE…") // whose sending is then lost with the failover
+	w.pass(3 * time.Second)
+	c.says("XREAD BLOCK 100 STREAMS jobs 0", "*[…")
+}

@@ -148,6 +148,9 @@ func (q *queue) remove(r *request) {
 	q.land(r)
 	q.account.unload(r)
 	r.queue, r.before, r.after = nil, nil, nil
+	if q.late && q.head == nil {
+		q.wakeBy(q.account.now) // for a probe
+	}
 	if q.isLane() && q.head == nil {
 		q.noteIdle()
 	}

@@ -64,12 +64,12 @@ func (c *client) hasRoom() bool {
 
 // await lists a request whose reply the client is to get.
 func (c *client) await(r *request) {
-	r.client, r.proto, r.due = c, uint8(max(c.out.Proto, 2)), c.due()
+	r.client, r.proto = c, uint8(max(c.out.Proto, 2))
 	r.spec, r.step = c.starting, c.trailing.step
 	if r.mayPop = r.writes() && (r.mayPop || r.pop != nil); r.mayPop {
 		c.pops++
 	}
-	r.worked = c.worked
+	r.due, r.worked = c.nextTimeout()
 	if r.verb == once.Watch {
 		c.watching = r
 	}

@@ -19,19 +19,20 @@ type dawdler struct {
 }
 
 func (d dawdler) Random() uint64 {
-	if pause := d.w.dawdle; pause > 0 && strings.Contains(string(debug.Stack()), "front/script") {
+	if pause := max(d.w.dawdle, d.w.dawdleEach); pause > 0 && strings.Contains(string(debug.Stack()), "front/script") {
 		d.w.dawdle = 0
 		d.Sleep(pause)
 	}
 	return d.Process.Random()
 }
 
+const longScript = "EVAL for~i=1,1e5~do~end~redis.call('SRANDMEMBER',KEYS[1])~return~redis.call('INCR',KEYS[2]) 2 {a}set {a}runs"
+
 // runLongScript starts one that counts its runs in {a}runs, after it has left its worker and taken so long.
 func (c *conn) runLongScript(takes time.Duration, behind ...string) *conn {
 	c.says("SADD {a}set x y", ":2")
 	c.w.dawdle = takes
-	const script = "EVAL for~i=1,1e5~do~end~redis.call('SRANDMEMBER',KEYS[1])~return~redis.call('INCR',KEYS[2]) 2 {a}set {a}runs"
-	c.send(append([]string{script}, behind...)...)
+	c.send(append([]string{longScript}, behind...)...)
 	c.w.await(func() bool { return c.w.dawdle == 0 })
 	return c
 }

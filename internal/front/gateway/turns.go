@@ -59,7 +59,7 @@ func (c *client) admit(st *step) verdict {
 	w, t := c.worker, &c.worker.turns
 	q, win, weight := c.destination(st)
 	inTurn := t.client == c && t.left > 0
-	if q != nil && w.now >= c.startsBy(win) {
+	if q != nil && w.now >= c.startsBy(q, win) {
 		return expires
 	}
 	lone := weight <= loneWeight && len(st.text) == c.Socket.Buffered() && c.head == nil && !c.arrears.refusing
@@ -82,11 +82,11 @@ func (c *client) admit(st *step) verdict {
 }
 
 // startsBy is when the next command has waited too long for a window.
-func (c *client) startsBy(win *window) host.Instant {
+func (c *client) startsBy(q *queue, win *window) host.Instant {
 	if win.ofCrossings() {
-		return c.due().Add(-c.worker.takeBackTime())
+		return c.dueIn(q).Add(-c.worker.takeBackTime())
 	}
-	return c.due()
+	return c.dueIn(q)
 }
 
 // destination returns a command's weight, and the queue and window that it must pass, if any.
@@ -123,9 +123,9 @@ func (c *client) destination(st *step) (q *queue, win *window, weight int) {
 func (c *client) awaitWindow(q *queue, win *window, st *step, weight int) verdict {
 	w, timeout := c.worker, c.worker.cfg.Timeout
 	moving := w.now.Sub(win.movedAt) < timeout/4
-	until, end := c.startsBy(win), expires
+	until, end := c.startsBy(q, win), expires
 	if moving && w.mayRefuse() && win.waiting >= w.crowd() {
-		until, end = c.due().Add(-w.answerTime()), overloads
+		until, end = c.dueIn(q).Add(-w.answerTime()), overloads
 	}
 	switch {
 	case !moving && q.head == nil && !win.ofCrossings(): // it is other partitions that are stuck

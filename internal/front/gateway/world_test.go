@@ -41,6 +41,7 @@ type world struct {
 
 	historyBudget int64         // of the nodes that start from now on
 	dawdle        time.Duration // for which a node's next random number takes
+	dawdleEach    time.Duration // and every one
 	threadDelay   time.Duration // before each new thread of a node's begins
 }
 
