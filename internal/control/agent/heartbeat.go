@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/baton/internal/cluster/partmap"
@@ -112,7 +113,7 @@ func (a *Agent) beatTo(p *contact, b beat, now host.Instant) {
 	}
 	b.Echo, b.EchoBoot, b.Watching, b.Subscribed = p.last.Asked, p.lastBy.Boot, p.Watched(), p == a.upstream
 	b.Held, p.askedAt = now.Sub(p.lastAt), now
-	m := &message{Beat: &b, Room: max(a.Node.MemoryRoom(), 1), LastRun: a.lastRun(now), Bookings: a.Copies.Bookings().NewsFor(p.id, now)}
+	m := &message{Beat: &b, Room: cmp.Or(a.Node.MemoryRoom(), 1), LastRun: a.lastRun(now), Bookings: a.Copies.Bookings().NewsFor(p.id, now)}
 	if p.lastRun != nil && now.Sub(p.lastAt) < a.Timing.Redial {
 		m.Stopwatches = a.showStopwatches(now)
 	}

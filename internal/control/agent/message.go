@@ -29,7 +29,7 @@ type message struct {
 	Response  *Response              `cbor:"7,keyasint,omitempty"`
 	Relayed   []signedReport         `cbor:"8,keyasint,omitempty"`
 	Packed    []byte                 `cbor:"9,keyasint,omitempty"`  // another message
-	Room      int64                  `cbor:"10,keyasint,omitempty"` // with a Beat: the bytes left under the sender's memory limit, and at least 1
+	Room      int64                  `cbor:"10,keyasint,omitempty"` // with a Beat: the bytes left under the sender's memory limit; negative past it, and never 0
 	PermitAsk *permitAsk             `cbor:"13,keyasint,omitempty"`
 	Grant     *grant                 `cbor:"14,keyasint,omitempty"`
 	Claims    []peer.Claim           `cbor:"15,keyasint,omitempty"`

@@ -136,3 +136,32 @@ func TestAPopsSizeComesFromASample(t *testing.T) {
 	n.do("ltrim", "k", "200", "-1")
 	n.require(":200", "eval", "return #redis.call('lpop', 'k', 200)", "1", "k")
 }
+
+func TestTheRenamesOfOneScriptStayWithinTheMemoryLimit(t *testing.T) {
+	const limit = 48 << 20
+	n, most := newNode(t), int64(0)
+	n.arena.SetRoom(func() int64 {
+		most = max(most, n.arena.Used())
+		return limit - n.arena.Used()
+	})
+	n.require("+OK", "set", "{k}a", strings.Repeat("x", 1<<20))
+	n.require("-"+command.ErrTextOutOfMemory, "eval", "for i = 1, 60 do redis.call('rename', '{k}a', '{k}b') redis.call('rename', '{k}b', '{k}a') end", "1", "k")
+	if n.require(":1", "exists", "{k}a"); most > limit+2<<20 {
+		t.Errorf("it took %d MiB", most>>20)
+	}
+}
+
+func TestRereadingOneKeyManyTimesHasABoundedReply(t *testing.T) {
+	n := newNode(t)
+	n.require("+OK", "xgroup", "create", "k", "g", "0", "mkstream")
+	n.do("xadd", "k", "1", "f", strings.Repeat("x", 1<<20))
+	read := func(times int, id string) string {
+		return n.do(strings.Fields("xreadgroup group g c streams" + strings.Repeat(" k", times) + strings.Repeat(" "+id, times))...).String()
+	}
+	read(1, ">")
+	if reply := read(65, "0"); !strings.HasPrefix(reply, "-ERR") {
+		t.Errorf("65 MiB of entries got %.40s", reply)
+	}
+	read(10, "0")
+	n.expect(`xpending k g - + 1 => *[*[$"1-0" $"c" :0 :11]]`)
+}

@@ -34,7 +34,7 @@ type Spec struct {
 
 	NoAuth    bool // runs before authentication
 	Write     bool // may change data
-	Grows     bool // may add data, and so is refused at the memory limit
+	Grows     bool // is meant to add data, and so is refused at the memory limit without being run
 	HandsOver bool // replies with what it removes
 	Removes   bool // frees what it takes out of its keys, and does not hand that over
 	NoScript  bool
@@ -103,10 +103,8 @@ func (s *Spec) Perform(c *Call) error {
 	if c.Tx.LeftDue() == nil { // finding the command's size may have set it
 		c.Tx.Reading = !s.Write
 		replied, logged := len(c.Out.Buf), c.Tx.LoggedBytes()
-		if c.CountsRemoved && s.Write && !s.Grows && !s.HandsOver { // a deadline in the past removes too
-			removed := c.Tx.WatchRemovals(s.Keys(c.Args))
-			s.Run(c)
-			c.HandedOver += removed()
+		if s.Write {
+			s.runWrite(c)
 		} else {
 			s.Run(c)
 		}
@@ -125,6 +123,25 @@ func (s *Spec) Perform(c *Call) error {
 		return ErrOutOfMemory
 	}
 	return nil
+}
+
+// runWrite is Run, and weighs the command's keys if anything depends on that.
+func (s *Spec) runWrite(c *Call) {
+	counts := c.CountsRemoved && !s.Grows && !s.HandsOver // a deadline in the past removes too
+	charges := store.FarPastLimit(c.Tx.Room())
+	if !counts && !charges {
+		s.Run(c)
+		return
+	}
+	weighed := c.Tx.WeighOwn(s.Keys(c.Args))
+	s.Run(c)
+	gain := weighed()
+	if counts {
+		c.HandedOver -= int(gain)
+	}
+	if charges {
+		c.Tx.Charge(gain)
+	}
 }
 
 // MayTakeOut reports whether the command may remove something. Its reply, or that of its transaction, may then be the

@@ -153,6 +153,10 @@ func (r *read) arrive(tx *store.Tx) {
 		}
 	}
 	for _, key := range r.keys {
+		consumer := timeline.Row{Kind: timeline.Consumer, Group: r.group, Consumer: r.consumer}
+		if store.FarPastLimit(tx.Room()) && !(timeline.View{Value: tx.Get(key)}).Find(&consumer) {
+			continue // its first delivery adds it, and can be refused
+		}
 		edit := timeline.Open(tx, key)
 		greet(edit, r.group, r.consumer, tx.Now(), false)
 		edit.Done()
@@ -190,11 +194,11 @@ func byUnread(c *Call) (size int) {
 
 // Deliveries go on at the memory limit, so that a queue can drain. But a pending entry is larger than a small entry, so
 // consumers that never acknowledge could use up the machine's memory. Well past the limit, a group gets only a few.
-const maxExcessBytes, pendingInExcess = record.MaxBytes, 16
+const pendingInExcess = 16
 
 // allowance is how many more entries the group may be given.
 func (r *read) allowance(c *Call, v timeline.View) int {
-	if r.noAck || c.Tx.Excess() <= maxExcessBytes {
+	if r.noAck || !store.FarPastLimit(c.Tx.Room()) {
 		return math.MaxInt
 	}
 	return max(0, pendingInExcess-v.InGroup(timeline.Pending, r.group).Len())
@@ -218,7 +222,26 @@ func (r *read) check(c *Call) bool {
 			return c.fail(ErrTextOutOfMemory)
 		}
 	}
-	return true
+	return !r.rereadsTooMuch(c) || c.fail(errReplyTooLong)
+}
+
+// rereadsTooMuch adds up the entries that redeliver must give, however little room is left. A key may be named many times.
+func (r *read) rereadsTooMuch(c *Call) bool {
+	if !r.inGroup || len(r.keys) == 1 {
+		return false
+	}
+	room := deliveryRoom(maxReplyBytes)
+	for i := 0; i < len(r.keys) && room >= 0; i++ {
+		if _, again := history(r.ids[i]); again {
+			v := c.anyTimeline(r.keys[i])
+			for pending := range v.Pendings(r.source(v, nil, r.ids[i]).First(1)) {
+				entry := timeline.Row{ID: pending.ID}
+				v.Find(&entry)
+				room.take(&pending, entry.Fields)
+			}
+		}
+	}
+	return room < 0
 }
 
 func xread(c *Call) {

@@ -13,12 +13,10 @@ func (v *vm) find(positions bool) int {
 	from := min(max(position(v.integerOr(3, 1), len(m.subject))-1, 0), len(m.subject))
 	v.spend(len(pattern) / textPerStep)
 	if positions && (lua.LVAsBool(v.arg(4)) || !strings.ContainsAny(pattern, "^$*+?.([%-")) {
-		i := strings.Index(m.subject[from:], pattern)
+		i := v.indexOf(m.subject[from:], pattern)
 		if i < 0 {
-			v.spend((len(m.subject) - from) / textPerStep)
 			return v.push(lua.LNil)
 		}
-		v.spend(i / textPerStep)
 		return v.push(lua.LNumber(from+i+1), lua.LNumber(from+i+len(pattern)))
 	}
 	pattern, anchored := strings.CutPrefix(pattern, "^")
@@ -29,6 +27,36 @@ func (v *vm) find(positions bool) int {
 		return v.push(m.results()...)
 	}
 	return v.push(lua.LNumber(m.start+1), lua.LNumber(m.end)) + v.push(m.results()[:m.count]...)
+}
+
+// indexOf is strings.Index, paid for as it goes. For a long text that can take quadratic time, so it is given only the start.
+func (v *vm) indexOf(subject, text string) int {
+	const headBytes = 32
+	head, tail := text[:min(len(text), headBytes)], text[min(len(text), headBytes):]
+	for from := 0; from+len(text) <= len(subject); from++ {
+		i := strings.Index(subject[from:len(subject)-len(tail)], head)
+		if i < 0 {
+			v.spend((len(subject) - from) / textPerStep)
+			break
+		}
+		v.spend(i / textPerStep)
+		if from += i; v.startsWith(subject[from+len(head):], tail) {
+			return from
+		}
+	}
+	return -1
+}
+
+// startsWith pays for about as much as it has to compare. The subject must be no shorter than the text.
+func (v *vm) startsWith(subject, text string) bool {
+	for n := 2 * bytesPerStep; text != ""; n *= 2 {
+		n = min(n, len(text))
+		if v.spend(1 + n/bytesPerStep); subject[:n] != text[:n] {
+			return false
+		}
+		subject, text = subject[n:], text[n:]
+	}
+	return true
 }
 
 func stringGMatch(v *vm) int {

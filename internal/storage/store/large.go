@@ -13,12 +13,12 @@ type large struct {
 	names tree // hashes, sets, sorted sets and timelines, by orderOf
 	ranks tree // sorted sets, by scoreOrder; and lists
 	count int
-	// encodedBytes is the size of the items in a Put. It is unknownBytes for a list or
-	// a timeline that lost whole subtrees, whose items nobody visited.
+	// encodedBytes is the size of the items in a Put. It is negative for a list or a timeline that lost whole
+	// subtrees, whose items nobody visited: it then starts from unknownBytes, and still moves with each later change.
 	encodedBytes int
 }
 
-const unknownBytes = -1
+const unknownBytes = -1 << 60
 
 func (e entry) large() *large { return (*large)(unsafe.Pointer(unsafe.SliceData(e.value()))) }
 
@@ -40,9 +40,8 @@ func (e entry) ranked() *tree {
 // tally counts an item in (1) or out (-1).
 func (e entry) tally(item entry, sign int) {
 	c := e.large()
-	if c.count += sign; c.encodedBytes != unknownBytes {
-		c.encodedBytes += sign * item.item().encodedBytes(e.typ())
-	}
+	c.count += sign
+	c.encodedBytes += sign * item.item().encodedBytes(e.typ())
 }
 
 // nameOrder is also a scan's cursor, so it fits the integers of JavaScript and Lua.

@@ -1,10 +1,6 @@
 package store
 
-import (
-	"iter"
-
-	"example.com/baton/internal/storage/record"
-)
+import "example.com/baton/internal/storage/record"
 
 // Usage is what one Tx has done, for the node's figures.
 type Usage struct {
@@ -53,36 +49,6 @@ func (s *Store) MeasureKey(key []byte) KeySize {
 
 func (v Value) keySize() KeySize {
 	return KeySize{Name: v.entry.key(), Type: v.Type(), Bytes: len(v.entry.key()) + v.AboutBytes()}
-}
-
-// WatchRemovals comes before a write that adds no data. The result tells about how much memory the keys have lost since.
-func (tx *Tx) WatchRemovals(keys iter.Seq[[]byte]) (removed func() int) {
-	const itemBytes = 16 // that each takes besides its own
-	type size struct{ items, bytes int }
-	sizeOf := func(v Value) size {
-		switch {
-		case !v.Exists():
-			return size{}
-		case v.Type() == record.String:
-			return size{1, v.Len()}
-		}
-		return size{v.Len(), v.AboutBytes()}
-	}
-	before := map[string]size{}
-	for key := range keys {
-		before[string(key)] = sizeOf(tx.store.find(key).value())
-	}
-	return func() (total int) {
-		for key, was := range before {
-			v := tx.store.find([]byte(key)).value()
-			is := sizeOf(v)
-			if len(before) == 1 && was.items > 0 && v.isLarge() && v.entry.large().encodedBytes == unknownBytes { // two samples could differ by anything
-				is.bytes = was.bytes - (was.items-is.items)*(was.bytes/was.items)
-			}
-			total += was.bytes - is.bytes + (was.items-is.items)*itemBytes
-		}
-		return total
-	}
 }
 
 // Expired counts the keys whose expiry the stores of this arena have committed.

@@ -10,6 +10,16 @@ import (
 
 // The memory limit is checked before a Tx begins, so one Tx may pass it. But a byte of a record can take 26 in memory, and
 // a command's undo more still. So a Tx that has grown by more than a record's worth must also stay within the limit.
+//
+// Only the commands that exist to add data are refused at the limit. But others can add some too, and so can a script.
+// So far past the limit, every write is judged by what its keys really gain.
+
+const (
+	// maxExcessBytes is how far past the limit that is.
+	maxExcessBytes = record.MaxBytes
+	// maxOverdraftBytes is what a store may gain even then, since a queue must take a little memory to drain.
+	maxOverdraftBytes = 32 << 10
+)
 
 // ErrNoRoom says that a Tx would pass a limit on memory. It must be aborted.
 var ErrNoRoom = errors.New("the changes do not fit in memory")
@@ -28,26 +38,34 @@ func (a *Arena) Room() int64 {
 // Growth is the memory that the store has taken in this Tx.
 func (tx *Tx) Growth() int64 { return tx.store.Bytes() - tx.bytesAtBegin }
 
-// SetReplicasRoom says how many more bytes every other copy of the store could take. 0 means that it is not known.
-// Any thread may call it, even while a Tx runs.
+// SetReplicasRoom says how many more bytes every other copy of the store could take, which is negative past a limit.
+// 0 means that it is not known. Any thread may call it, even while a Tx runs.
 func (s *Store) SetReplicasRoom(bytes int64) { s.replicasRoom.Store(bytes) }
 
-// Room is how many more bytes every copy of the store could take, as far as is known.
+// Room is how many more bytes every copy of the store could take, as far as is known. It is negative past a limit.
 func (tx *Tx) Room() int64 {
 	room := tx.store.arena.Room()
 	if theirs := tx.store.replicasRoom.Load(); theirs != 0 {
 		room = min(room, theirs)
 	}
-	return max(room, 0)
+	if tx.Limit != 0 {
+		room = min(room, tx.Limit-tx.store.Bytes())
+	}
+	return room
 }
 
-// Excess is how far the node or the store's database is past its limit, if it is positive.
-func (tx *Tx) Excess() int64 {
-	excess := -tx.store.arena.Room()
-	if tx.Limit != 0 {
-		excess = max(excess, tx.store.Bytes()-tx.Limit)
-	}
-	return excess
+// FarPastLimit reports whether a Tx with that Room must be told what its keys gain.
+func FarPastLimit(room int64) bool { return room < -maxExcessBytes }
+
+// Charge tells it. Weights are estimates, so it believes no more than the store has grown by.
+func (tx *Tx) Charge(gain int64) {
+	tx.overdraft = min(tx.overdraft+gain, tx.store.overdraft+max(tx.Growth(), 0))
+}
+
+// ChargeAhead is for what a later Tx will add, which cannot be refused. It may return ErrNoRoom.
+func (tx *Tx) ChargeAhead(gain int64) error {
+	tx.overdraft += gain
+	return tx.EndCommand(false)
 }
 
 // hasRoom reports whether the Tx may take so many more bytes.
@@ -86,10 +104,14 @@ func (tx *Tx) endPromise() {
 }
 
 // EndCommand ends the life of the bytes that the Tx has returned so far. It returns ErrNoRoom if a write was left
-// out for lack of memory, or if the command is one that adds data and the Tx has taken too much.
+// out for lack of memory, or if the Tx has taken too much. Unless the command is one that adds data, steps of undo
+// alone are never too much, or a long range could not be removed to make room.
 func (tx *Tx) EndCommand(grows bool) error {
 	tx.endPromise()
-	if tx.store.releaseSuperseded(); tx.refused || grows && !tx.hasRoom(0) {
+	if tx.store.releaseSuperseded(); tx.overdraft != 0 && !FarPastLimit(tx.Room()) {
+		tx.overdraft = 0
+	}
+	if tx.refused || tx.overdraft > maxOverdraftBytes || (grows || tx.Growth() > record.MaxBytes) && !tx.hasRoom(0) {
 		return ErrNoRoom
 	}
 	return nil

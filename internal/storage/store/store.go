@@ -45,6 +45,7 @@ type Store struct {
 
 	replicasRoom atomic.Int64 // see SetReplicasRoom
 	overLimitAt  int64        // its Bytes when it last went over its limit, or 0 while it is under
+	overdraft    int64        // what its keys have gained, and not lost again, while FarPastLimit
 	putOffUntil  int64        // before then, a key may be due although the sweep's bounds deny it (loans.go)
 	compaction   compaction   // last, since no write needs it
 }

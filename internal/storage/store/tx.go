@@ -43,6 +43,7 @@ type Tx struct {
 	// Limit, if it is set after Begin, is the store's own limit on memory (room.go).
 	Limit        int64
 	bytesAtBegin int64
+	overdraft    int64          // what the store's will be
 	promised     int64          // its part of the arena's
 	refused      bool           // a write was left out for lack of memory
 	gapBytes     int            // of the zeros that Overwrite has added without logging them
@@ -55,6 +56,7 @@ func (s *Store) Begin(nowMs int64, buf []byte) *Tx {
 	tx := &s.tx
 	tx.now, tx.buf, tx.count, tx.steps, tx.ended = nowMs, buf, 0, len(s.undo.steps), false
 	tx.nowUs, tx.start, tx.patience, tx.long, tx.leftDue = 0, len(buf), quickPatience, false, false
+	tx.overdraft = s.overdraft
 	tx.Usage, tx.Limit, tx.bytesAtBegin, tx.refused, tx.gapBytes = Usage{}, 0, s.Bytes(), false, 0
 	tx.loggedWhole, tx.hiddenMs, tx.passedMs, tx.Held, tx.met = nil, 0, 0, nil, 0
 	return tx
@@ -86,6 +88,7 @@ func (tx *Tx) Commit(i record.Index) {
 		tx.store.arena.expired.Add(uint64(tx.Expired))
 	}
 	u := &tx.store.undo
+	tx.store.overdraft = max(tx.overdraft, 0)
 	tx.store.forgetFresh()
 	tx.endPromise()
 	for k := len(u.steps) - 1; k >= u.first && u.steps[k].index == uncommitted; k-- {

@@ -80,7 +80,7 @@ func (v Value) EncodedBytes() int {
 		return len(v.Bytes()) + len(v.run())
 	}
 	c := v.entry.large()
-	if c.encodedBytes == unknownBytes {
+	if c.encodedBytes < 0 {
 		c.encodedBytes = 0
 		for it := range v.All() {
 			c.encodedBytes += it.encodedBytes(v.Type())
@@ -91,7 +91,7 @@ func (v Value) EncodedBytes() int {
 
 // AboutBytes is EncodedBytes in constant time. So it estimates a list whose size would have to be counted again.
 func (v Value) AboutBytes() int {
-	if !v.isLarge() || v.entry.large().encodedBytes != unknownBytes {
+	if !v.isLarge() || v.entry.large().encodedBytes >= 0 {
 		return v.EncodedBytes()
 	}
 	const samples = 8

@@ -17,6 +17,8 @@ import (
 type Generator struct {
 	// NeverBlock puts every blocking pop in a script. Otherwise a few go bare, and may wait for a tick of Valkey's timer.
 	NeverBlock bool
+	// Names, if it is set, is the only members, values and consumers.
+	Names []string
 
 	rand   *rand.Rand
 	tag    string
@@ -101,6 +103,16 @@ func (g *Generator) Next() []string {
 		}
 		return args
 	}
+}
+
+// Of returns a command with a row's syntax. It is not spoiled, and its effect may differ between servers.
+func (g *Generator) Of(spec *command.Spec) []string { return g.fill(spec) }
+
+func (g *Generator) pickName(usual []string) string {
+	if g.Names != nil {
+		return g.pick(g.Names)
+	}
+	return g.pick(usual)
 }
 
 func (g *Generator) pick(from []string) string { return from[g.rand.IntN(len(from))] }

@@ -98,7 +98,7 @@ func (f *filler) word(word string) string {
 		}
 		return f.key(f.keyKind())
 	case "field", "member", "element", "pivot", "value", "payload":
-		return f.pick(members)
+		return f.pickName(members)
 	case "start":
 		return word
 	case "score":

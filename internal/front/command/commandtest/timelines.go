@@ -36,7 +36,7 @@ func (f *filler) timelineWord(word string) (string, bool) {
 	case "group":
 		return f.pick([]string{"g", "g", "g", "h", "g\xff", ""}), true
 	case "consumer":
-		return f.pick([]string{"ann", "ann", "bo", ""}), true
+		return f.pickName([]string{"ann", "ann", "bo", ""}), true
 	case "new-id":
 		f.lastMs += f.rand.IntN(2)
 		return strconv.Itoa(f.lastMs) + f.pick([]string{"", "-*", "-*", "-*", "-1"}), true

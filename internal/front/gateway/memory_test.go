@@ -1,0 +1,82 @@
+package gateway_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/baton/internal/node"
+)
+
+const (
+	farPast = -40 << 20
+	// settleTime is enough for undo to be released, and for every node to hear of another's room.
+	settleTime = 300 * ms
+)
+
+// leaveRoom gives a node the limit that leaves it so much. If that is negative, it stands for data that the test need not write.
+func (w *world) leaveRoom(i int, room int64) {
+	w.machines[i].Process().Go(func() {
+		w.nodes[i].Reconfigure(node.Limits{MemoryLimit: w.nodes[i].Keeper().Env.DataBytes() + room, MaxConnections: 100})
+	})
+	w.pass(settleTime)
+}
+
+func (w *world) keyBytes(i int) int64 { return w.nodes[i].Keeper().Env.Arena.Used() }
+
+// last returns the reply to the last of some commands.
+func (c *conn) last(commands ...string) (reply string) {
+	c.send(commands...)
+	for range commands {
+		reply = c.next().String()
+	}
+	return reply
+}
+
+func TestAQueueDrainsFarPastAReplicasLimit(t *testing.T) {
+	w := newLoanWorld(t)
+	const entries, trimmed = 2000, 1000 // so its size is only estimated
+	w.c.says(fmt.Sprint("EVAL for~i=1,ARGV[1]~do~redis.call('xadd','a',i,'f',('x'):rep(i%7*300))~end 1 a ", entries), "_")
+	w.c.says(fmt.Sprint("XTRIM a MINID ", trimmed+1), fmt.Sprint(":", trimmed), "XGROUP CREATE a g 0", "+OK")
+	w.leaveRoom(slices.Index(w.machines, w.lender), farPast)
+	for id := trimmed + 1; id+16 <= entries; {
+		if reply := w.c.send("XREADGROUP GROUP g worker STREAMS a >").next(); reply.Kind != '*' || len(reply.Parts[0].Parts[1].Parts) != 16 {
+			t.Fatalf("at entry %d, a read got %.80s, want 16 entries", id, reply)
+		}
+		ack := "XACK a g"
+		for range 16 {
+			ack, id = fmt.Sprint(ack, " ", id), id+1
+		}
+		w.c.says("XREADGROUP GROUP g worker STREAMS a >", "-OOM…", ack, ":16", "EXPIRE a 1000", ":1")
+	}
+}
+
+func TestSmallGainsAddUpFarPastTheLimit(t *testing.T) {
+	t.Parallel()
+	for name, request := range map[string]string{
+		"alone":             "HEXPIRE FAR 1000 FIELDS 1 NAME",
+		"by a blocked read": "XREADGROUP GROUP g NAME BLOCK 1 STREAMS {FAR}x >",
+	} {
+		t.Run(name, func(t *testing.T) {
+			const times, nameBytes = 400, 1000
+			w := newLoanWorld(t)
+			c, full := w.c, slices.Index(w.machines, w.lender)
+			nameOf := func(i int) string { return fmt.Sprint(i, strings.Repeat("n", nameBytes)) }
+			for i := range times {
+				c.says("HSET "+w.far+" "+nameOf(i)+" 1", ":1")
+			}
+			if c.says("XGROUP CREATE "+w.beside("x")+" g 0 MKSTREAM", "+OK"); strings.Contains(request, "BLOCK") {
+				c = w.atLender()
+			}
+			w.leaveRoom(full, farPast)
+			before := w.keyBytes(full)
+			for i := range times {
+				c.last(strings.Split(strings.NewReplacer("FAR", w.far, "NAME", nameOf(i)).Replace(request), ";")...)
+			}
+			if w.pass(settleTime); w.keyBytes(full)-before > times*nameBytes/4 {
+				t.Errorf("the node has gained %d bytes", w.keyBytes(full)-before)
+			}
+		})
+	}
+}
