@@ -100,7 +100,11 @@ func (m *member) failoverLog(p int) ([]admin.Branch, error) {
 	}
 	branches := []admin.Branch{}
 	for _, b := range r.Censuses[0].Log {
-		branches = append(branches, admin.Branch{ID: b.ID.String(), Epoch: uint32(b.ID.Epoch()), Seq: uint64(b.Seq)})
+		branch := admin.Branch{ID: b.ID.String(), Epoch: uint32(b.ID.Epoch()), Seq: uint64(b.Seq)}
+		if id := (record.FailoverLog{b}).LastRecovery(); id != 0 {
+			branch.Recovery = id.String()
+		}
+		branches = append(branches, branch)
 	}
 	return branches, nil
 }

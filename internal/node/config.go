@@ -45,6 +45,8 @@ type Config struct {
 	HistoryBudget     int64
 	// BudgetIsDefault says that the operator set none, so history is kept past it for named consumers.
 	BudgetIsDefault bool
+	// SparedBranches is that of partition.Env. A simulation spares none, so that its short logs are pruned too.
+	SparedBranches int
 	// HoldHistory refuses writes rather than trim what a named consumer has not read.
 	HoldHistory bool
 	// HistoryAge is how soon a deleted value must have left the disk. Zero is no limit.

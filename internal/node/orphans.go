@@ -11,7 +11,6 @@ import (
 	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/replica/keeper"
 	"example.com/baton/internal/replica/partition"
-	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/store"
 )
 
@@ -32,9 +31,9 @@ func orphanWarnings(nodes []admin.Node) []string {
 		": read them there with baton orphans, and then move the files away"}
 }
 
-// SetAsideOrphans loads the folder of a stopped node of a cluster, as a start would. It then sets aside each copy that
-// has changes which the failover log of its partition's active does not cover.
-func SetAsideOrphans(h host.Host, log *slog.Logger, cluster string, logOf func(record.PartitionID) (record.FailoverLog, error)) error {
+// SetAsideOrphans loads the folder of a stopped node of a cluster, and sets aside each copy that is orphaned. It then
+// fails if the folder is damaged, since any changes may lie beyond the damage.
+func SetAsideOrphans(h host.Host, into host.Disk, log *slog.Logger, cluster string, orphaned func(*partition.Copy) (bool, error)) error {
 	if !hasJournal(h.Disk()) {
 		return errors.New("it is no node's folder, or has lost its journal")
 	}
@@ -48,21 +47,24 @@ func SetAsideOrphans(h host.Host, log *slog.Logger, cluster string, logOf func(r
 	env := &partition.Env{Settings: id.Directory.Settings, Arena: store.NewArena(), Log: log, Go: h.Go}
 	env.Self.Node = id.Node
 	defer env.Arena.Close()
-	k, err := keeper.Open(keeper.Config{
-		Host: h, Env: env, Scheduler: scheduler.New(h, 1, scheduler.NoClients), Threads: 4, Log: log,
+	k, damage, err := keeper.Inspect(keeper.Config{
+		Host: h, Env: env, Scheduler: scheduler.New(h, 1, scheduler.NoClients), Log: log,
 		Fail: func(err error) { log.Error("the disk has failed", "error", err) },
 	})
 	if err != nil {
 		return err
 	}
 	for _, c := range k.Copies.All() {
-		active, err := logOf(c.ID())
-		if err == nil && c.OrphanedBy(active) {
-			err = k.SetAside(c)
+		given, err := orphaned(c)
+		if given {
+			err = k.SetAside(c, into)
 		}
 		if err != nil {
 			return err
 		}
+	}
+	if len(damage) > 0 {
+		return fmt.Errorf("it is damaged, so only the changes before the damage are set aside; read those without --compare: %w", errors.Join(damage...))
 	}
 	return nil
 }

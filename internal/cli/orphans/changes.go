@@ -18,7 +18,58 @@ import (
 // Changes yields the changes that were given up, as a consumer would have got them: one event for each command,
 // transaction or script. An event is valid only during its call.
 func (f *File) Changes(yield func(*changes.Event) error) error {
-	return f.replay(f.Kept, func([]byte) error { return nil }, yield)
+	once := func(e *changes.Event) error {
+		seq := record.Seq(e.Seq)
+		if slices.ContainsFunc(f.earlier, func(other *File) bool { return other.Kept < seq && seq <= f.shared(other) }) {
+			return nil
+		}
+		return yield(e)
+	}
+	var flaws []error
+	for at := f.Kept; at < f.Last.Seq; {
+		reached, next, err := f.changesAfter(at, once)
+		if err != nil {
+			return err
+		}
+		if reached == at {
+			reached, flaws = next, []error{errGap}
+		}
+		at = reached
+	}
+	if f.Unsure {
+		flaws = append(flaws, errUnsure)
+	}
+	if len(flaws) > 0 {
+		return fmt.Errorf("%s: %w", f.Path, errors.Join(flaws...))
+	}
+	return nil
+}
+
+// changesAfter yields from each source the changes that follow without a gap. It returns how far they reached, and
+// where the first gap that it met ends.
+func (f *File) changesAfter(at record.Seq, yield func(*changes.Event) error) (reached, next record.Seq, _ error) {
+	next = f.Last.Seq
+	for _, source := range f.sources {
+		through := f.shared(source)
+		if through <= at {
+			continue
+		}
+		err := source.replay(at, func([]byte) error { return nil }, func(e *changes.Event) error {
+			switch {
+			case record.Seq(e.Seq) > through:
+			case record.Seq(e.After) > at:
+				next = min(next, record.Seq(e.After))
+			default:
+				at = record.Seq(e.Seq)
+				return yield(e)
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, errGap) {
+			return at, next, err
+		}
+	}
+	return at, next, nil
 }
 
 // Keys yields the whole copy: a snapshot, and the changes that follow it.
@@ -46,8 +97,11 @@ func (f *File) Keys(yield func(*changes.Event) error) error {
 	return end()
 }
 
-// errGap comes after all the changes that a file does have.
-var errGap = errors.New("some of the changes had left its history: --keys shows their effect")
+// These come after all the changes that a file does have.
+var (
+	errGap    = errors.New("some of the changes had left its history: --keys shows their effect")
+	errUnsure = errors.New("the logs no longer show which of its changes were given up, so the cluster may have some of them too")
+)
 
 // replay reads the blocks of keys, and then the changes after a sequence.
 func (f *File) replay(after record.Seq, keys func([]byte) error, yield func(*changes.Event) error) error {

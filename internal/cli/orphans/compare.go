@@ -1,6 +1,7 @@
 package orphans
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -11,6 +12,7 @@ import (
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/node"
 	"example.com/baton/internal/platform/system"
+	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -29,11 +31,17 @@ func Compare(ctx context.Context, c *client.Client, dir string, log *slog.Logger
 	}
 	defer h.Close()
 	used := status.AllPartitions()
-	err = node.SetAsideOrphans(h, log, status.Cluster, func(p record.PartitionID) (record.FailoverLog, error) {
-		if !slices.ContainsFunc(used, func(row admin.Partition) bool { return row.ID == int(p) }) {
-			return nil, nil
+	folder, err := newShadow(h.Disk())
+	if err != nil {
+		return fmt.Errorf("%s: %w", dir, err)
+	}
+	err = node.SetAsideOrphans(shadowedHost{h, folder}, h.Disk(), log, status.Cluster, func(own *partition.Copy) (bool, error) {
+		i := slices.IndexFunc(used, func(row admin.Partition) bool { return row.ID == int(own.ID()) })
+		if i < 0 {
+			return own.OrphanedBy(nil, true), nil
 		}
-		return failoverLog(ctx, c, p)
+		active, err := failoverLog(ctx, c, own.ID())
+		return err == nil && own.OrphanedBy(active, used[i].Recovered != 0), err
 	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", dir, err)
@@ -46,12 +54,19 @@ func failoverLog(ctx context.Context, c *client.Client, p record.PartitionID) (l
 	if err := c.Do(ctx, admin.Request{Op: admin.OpLog, Partition: int(p)}, &branches); err != nil {
 		return nil, fmt.Errorf("partition %d: %w", p, err)
 	}
+	if len(branches) == 0 { // as on an empty disk, which says nothing of what the cluster has
+		return nil, fmt.Errorf("partition %d: its active has no log yet", p)
+	}
 	for _, b := range branches {
 		id, err := record.ParseBranchID(b.ID)
 		if err != nil {
 			return nil, err
 		}
-		log = append(log, record.Branch{ID: id, Seq: record.Seq(b.Seq)})
+		recovery, err := record.ParseBranchID(cmp.Or(b.Recovery, "0"))
+		if err != nil {
+			return nil, err
+		}
+		log = append(log, record.Branch{ID: id, Seq: record.Seq(b.Seq), Lossy: recovery != 0, PrunedLoss: recovery})
 	}
 	return log, nil
 }

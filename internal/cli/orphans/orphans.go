@@ -17,6 +17,9 @@ import (
 type File struct {
 	Path string
 	history.Orphan
+	// Files of one partition can have changes in common, and each may lack any of those.
+	sources []*File // all of them
+	earlier []*File // those that Find returned before this one
 }
 
 // Database is the one that its partition belongs to.
@@ -33,7 +36,7 @@ func read(path string, use func(*history.OrphanReader) error) error {
 		return err
 	}
 	defer file.Close()
-	r, err := history.NewOrphanReader(bufio.NewReader(file))
+	r, err := history.NewOrphanReader(bufio.NewReader(file), path)
 	if err == nil {
 		err = use(r)
 	}
@@ -44,7 +47,7 @@ func read(path string, use func(*history.OrphanReader) error) error {
 }
 
 // Find returns the orphans among some files and in some folders, in order of partition. The members of a set each keep
-// one, so it leaves out any whose changes are all in another.
+// one, so it leaves out any whose changes another stands for.
 func Find(paths []string) ([]*File, error) {
 	paths, err := expand(paths)
 	if err != nil {
@@ -53,7 +56,7 @@ func Find(paths []string) ([]*File, error) {
 	var all []*File
 	for _, path := range paths {
 		err := read(path, func(r *history.OrphanReader) error {
-			all = append(all, &File{path, r.Orphan})
+			all = append(all, &File{Path: path, Orphan: r.Orphan})
 			if r.Cluster != all[0].Cluster {
 				return fmt.Errorf("it is from another cluster than %s", all[0].Path)
 			}
@@ -68,17 +71,31 @@ func Find(paths []string) ([]*File, error) {
 	})
 	var distinct []*File
 	for _, f := range all {
-		if !slices.ContainsFunc(distinct, f.within) {
+		if f.earlier = f.among(distinct); !slices.ContainsFunc(f.earlier, f.within) {
+			f.sources = f.among(all)
 			distinct = append(distinct, f)
 		}
 	}
 	return distinct, nil
 }
 
-func (f *File) within(other *File) bool {
-	_, agreed := record.Agree(f.Branches, f.Last, other.Branches, other.Last)
-	return f.Partition == other.Partition && agreed.Seq >= f.Last.Seq && other.Kept <= f.Kept
+// among returns the files of its own partition.
+func (f *File) among(files []*File) (same []*File) {
+	for _, other := range files {
+		if other.Partition == f.Partition {
+			same = append(same, other)
+		}
+	}
+	return same
 }
+
+// shared returns the last change that the logs of two files have in common.
+func (f *File) shared(other *File) record.Seq {
+	_, agreed := record.Agree(f.Branches, f.Last, other.Branches, other.Last)
+	return agreed.Seq
+}
+
+func (f *File) within(other *File) bool { return f.shared(other) >= f.Last.Seq && other.Kept <= f.Kept }
 
 func expand(paths []string) (files []string, err error) {
 	for _, path := range paths {

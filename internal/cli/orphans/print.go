@@ -22,7 +22,11 @@ func List(out io.Writer, files []*File) error {
 	fmt.Fprintln(w, "DATABASE\tPARTITION\tCHANGES GIVEN UP\tLAST WRITTEN\tFILE")
 	for _, f := range files {
 		written := time.UnixMilli(f.LastMs - f.Branches.SkewAt(f.Last.Index)).UTC().Format(time.RFC3339)
-		fmt.Fprintf(w, "%d\t%d\t%d to %d\t%s\t%s\n", f.Database(), f.Partition, f.Kept+1, f.Last.Seq, written, f.Path)
+		first := fmt.Sprint(f.Kept + 1)
+		if f.Unsure {
+			first = "unknown"
+		}
+		fmt.Fprintf(w, "%d\t%d\t%s to %d\t%s\t%s\n", f.Database(), f.Partition, first, f.Last.Seq, written, f.Path)
 	}
 	return w.Flush()
 }
@@ -44,7 +48,7 @@ func Print(out io.Writer, files []*File, part Part, format func([]byte, *changes
 			return nil
 		})
 		failures = append(failures, err)
-		if err != nil && !errors.Is(err, errGap) {
+		if err != nil && !errors.Is(err, errGap) && !errors.Is(err, errUnsure) {
 			break
 		}
 	}

@@ -13,6 +13,9 @@ import (
 	"example.com/baton/internal/node"
 )
 
+// sparedBranches is how many role changes a node can miss, and still learn just which of its changes a recovery gave up.
+const sparedBranches = 256
+
 const maxLabelBytes = 128
 
 // plan is a node's settings, checked and made ready to use. Making one changes nothing.
@@ -47,7 +50,7 @@ func (s *Settings) plan(version string, logTo io.Writer) (*plan, error) {
 	p.config = node.Config{
 		Profile: profile, Join: p.seeds, Version: version, Log: log,
 		MaxConnections: s.MaxConnections, IdleTimeout: s.IdleTimeout, JournalBytes: int64(s.JournalSize),
-		BudgetIsDefault: s.HistoryBudget == 0, HoldHistory: s.HoldHistory, HistoryAge: s.HistoryAge,
+		BudgetIsDefault: s.HistoryBudget == 0, HoldHistory: s.HoldHistory, HistoryAge: s.HistoryAge, SparedBranches: sparedBranches,
 		FailureTimeout: s.FailureTimeout, RebuildAfter: s.RebuildAfter, ReadLeases: s.ReadLeases,
 	}
 	return p, nil

@@ -181,4 +181,6 @@ type Branch struct {
 	ID    string `json:"id"`
 	Epoch uint32 `json:"epoch"`
 	Seq   uint64 `json:"seq"` // the last change before it
+	// Recovery is the id of the restore or forced recovery that began it, or in the oldest branch of the last before it.
+	Recovery string `json:"recovery,omitempty"`
 }

@@ -158,12 +158,18 @@ func (k *Keeper) nextSource() *source {
 	return s
 }
 
-func (k *Keeper) load(s *source) error {
+// read loads a copy aside.
+func (k *Keeper) read(s *source) (*partition.Copy, error) {
 	c := partition.New(k.Env, s.copy.ID(), k.Host.Now())
 	err := c.Load(readOnce{k.disk, k.beforeRead}, s.pieces, s.entries)
 	if s.harm == lostEntries && (err == nil || errors.Is(err, blockfile.ErrCorrupt)) {
 		err = blockfile.ReadError(journal.FileName, fmt.Errorf("%w: some of this partition's entries", blockfile.ErrCorrupt))
 	}
+	return c, err
+}
+
+func (k *Keeper) load(s *source) error {
+	c, err := k.read(s)
 	switch {
 	case errors.Is(err, blockfile.ErrCorrupt):
 		k.Env.Scrubber.Found(err)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/blockfile"
@@ -45,7 +46,7 @@ func (k *Keeper) tendOrphans() {
 			noRoom = true
 			continue
 		}
-		err := k.SetAside(c)
+		err := k.SetAside(c, k.disk)
 		if !errors.Is(err, partition.ErrBusy) && !errors.Is(err, partition.ErrSpoiled) {
 			noRoom = k.failed(err) || noRoom
 		}
@@ -61,18 +62,21 @@ func (k *Keeper) tendOrphans() {
 }
 
 // SetAside writes an orphan's file.
-func (k *Keeper) SetAside(c *partition.Copy) (err error) {
-	k.Scheduler.Run(scheduler.Snapshot, func(j *scheduler.Job) { err = k.setAside(c, j) })
+func (k *Keeper) SetAside(c *partition.Copy, into host.Disk) (err error) {
+	k.Scheduler.Run(scheduler.Snapshot, func(j *scheduler.Job) { err = k.setAside(c, into, j) })
 	return err
 }
 
-func (k *Keeper) setAside(c *partition.Copy, j *scheduler.Job) (err error) {
+func (k *Keeper) setAside(c *partition.Copy, into host.Disk, j *scheduler.Job) (err error) {
 	s, err := c.StartSettingAside()
 	if err != nil {
 		return err
 	}
 	defer func() { s.Finish(err == nil) }()
-	w := history.CreateOrphan(k.disk, k.Env.Owner(), &s.Orphan)
+	if s.Orphan.IsIn(into) {
+		return into.Sync() // which a killed process may have left undone
+	}
+	w := history.CreateOrphan(into, k.Env.Owner(), &s.Orphan)
 	defer w.Discard()
 	if err := eachBlock(s.Snapshotting, j, w.Keys); err != nil {
 		return err

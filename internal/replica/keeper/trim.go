@@ -10,6 +10,7 @@ package keeper
 //	set budget       trims
 //	fills            keep    what a new copy has yet to fetch, up to fillMargin budgets
 //	subscribers      keep    the last few seconds (recent.go)
+//	vetting          keeps   what a recovery may have given up, until that is set aside; age yields to it too
 //	disk reserve     trims   so that writes go on
 //	hold-history     keeps   what named consumers have not committed, and refuses writes instead
 //	age              trims   what is older than the operator allows (age.go)
@@ -124,12 +125,15 @@ func (k *Keeper) overruled(cause Cause, bytes int64, l limits) (holds partition.
 	if cause >= DiskReserve || bytes > fillMargin*l.budget {
 		holds |= partition.Filling
 	}
+	if cause >= DiskReserve { // or an orphan might never get the room for its file
+		holds |= partition.Unvetted
+	}
 	return holds
 }
 
 // trim removes the oldest segments for as long as there is a cause that outranks the holds on them.
 //
-// A copy whose partition is down may be unable to take a snapshot, and so pins its segments. Those are skipped. Unless
+// A copy whose partition is down may be unvetted or unable to take a snapshot, and so pins its segments. Those are skipped. Unless
 // the disk is full they do not count towards the size, or the other copies would lose newer history in their place.
 func (k *Keeper) trim(dataBytes int64) {
 	k.trimOld()
@@ -151,7 +155,7 @@ func (k *Keeper) trim(dataBytes int64) {
 		if cause == DiskReserve {
 			held |= hold
 		}
-		if kept = hold &^ partition.NeedSnapshot; kept != partition.Free {
+		if kept = hold &^ (partition.NeedSnapshot | partition.Unvetted); kept != partition.Free {
 			break
 		}
 		if hold != partition.Free && !full {

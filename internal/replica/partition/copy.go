@@ -79,6 +79,8 @@ type Env struct {
 	Host host.Host
 	// Go runs long work on another thread.
 	Go func(func())
+	// SparedBranches is how many of a log's newest branches no trim prunes. A node that returns finds by those what was given up.
+	SparedBranches int
 	// LongBytes is the size of records above which applying them is long work. Zero means the default.
 	LongBytes int
 	// LargeBudget, unless zero, is the memory for large records in all logs, past which large writes wait (large.go).

@@ -23,6 +23,8 @@ const (
 	Filling                       // a copy that is being filled has not fetched them
 	// UnreadBehind is Unread for a copy that is catching up. It may have yet to hear of the commit, and can fetch them again.
 	UnreadBehind
+	// Unvetted says that a forced recovery may have given the records up, and that they have not been set aside.
+	Unvetted
 )
 
 func (c *Copy) holdOn(p *files.Prefix) (hold Hold) {
@@ -38,6 +40,9 @@ func (c *Copy) holdOn(p *files.Prefix) (hold Hold) {
 	}
 	if c.files.Pinned(&c.log, p) {
 		hold |= Filling
+	}
+	if c.mayBeGivenUp() {
+		hold |= Unvetted
 	}
 	if p.Last.Last > c.files.Base.Index {
 		hold |= NeedSnapshot
@@ -83,6 +88,9 @@ func (c *Copy) Trim(segment uint64, overruled Hold) (through record.Point, hold 
 	l, bounds := &c.log, c.files.Bounds()
 	// History can be fetched back only in a branch that the log lists; see holdOlder.
 	listed := max(bounds.Gone.Seq, l.Branches[max(0, len(l.Branches)-toldBranches)].Seq)
+	if spared := c.env.SparedBranches; spared > 0 {
+		listed = min(listed, l.Branches[max(0, len(l.Branches)-spared)].Seq)
+	}
 	l.Branches = l.Branches.Prune(min(l.Floor().Seq, bounds.Trimmed.Seq, listed))
 	if l.Branches[0].PrunedLoss != 0 && c.formatLevel() < format.Level4 {
 		l.Branches[0].PrunedLoss, l.Branches[0].Unnamed = 0, false

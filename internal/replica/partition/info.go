@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"slices"
+
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
@@ -81,11 +83,11 @@ func (c *Copy) Marks() Marks {
 	return m
 }
 
-// FailoverLog returns the newest of the copy's branches.
+// FailoverLog returns the copy's branches.
 func (c *Copy) FailoverLog() record.FailoverLog {
 	c.lock()
 	defer c.unlock()
-	return c.describe().Branches
+	return slices.Clone(c.log.Branches)
 }
 
 // Info describes the copy, if it is active.

@@ -18,7 +18,8 @@ import (
 // None of this is stored. A node that restarts vets its copies again.
 type vetting struct {
 	vetted, orphanedBy recovery
-	keptSeq            record.Seq   // the last change of an orphan that the cluster has too
+	keptSeq            record.Seq   // the last change of an orphan that the cluster is known to have too
+	keptUnsure         bool         // it may have later ones
 	toldPosition       record.Epoch // the last epoch in which it did
 }
 
@@ -32,6 +33,17 @@ func (c *Copy) recoveryIn(m *partmap.Map) recovery { return recovery{m.Line, m.F
 
 func (c *Copy) unvetted(m *partmap.Map) bool {
 	return c.log.Last.Seq > 0 && c.recoveryIn(m) != c.vetted
+}
+
+// mayBeGivenUp is unvetted, and also true while the node's map may lack a recovery. A map that has this boot has all
+// those from before it, and a later one outwaits the permit.
+func (c *Copy) mayBeGivenUp() bool {
+	if c.env.view.Load() == nil || c.log.Last.Seq == 0 {
+		return false
+	}
+	lapsed := !c.env.Permit.Covers(c.env.Host.Now()) // first, since a permit comes after its map
+	m := c.env.view.Load()
+	return lapsed || !m.Live(c.env.Self) || c.unvetted(m)
 }
 
 // mayFollow reports whether the active of an epoch may cut or replace the log.
@@ -78,7 +90,7 @@ func (c *Copy) tickVetting(t *Tick, d *Duties) {
 	case c.orphanedBy == r:
 		d.Orphans = append(d.Orphans, c)
 	case c.void():
-		c.orphanedBy, c.keptSeq = r, 0
+		c.orphanedBy, c.keptSeq, c.keptUnsure = r, 0, false
 		d.Orphans = append(d.Orphans, c)
 	case c.lead != nil && c.lead.entry.Index == e.Index:
 		c.vetted = r
@@ -95,28 +107,37 @@ func (v Vetting) Compare(active record.FailoverLog) {
 	c := v.Copy
 	c.lock()
 	defer c.unlock()
-	shared, kept := c.agreedWith(active)
-	last := c.log.Branches.LastRecovery()
-	followed := shared.Epoch() >= v.recovery.epoch || last != 0 && last == active.LastRecovery()
+	shared, kept, unsure := c.agreedWith(active)
+	followed := shared.Epoch() >= v.recovery.epoch || c.sharesLastRecovery(active)
 	if followed || kept >= c.log.Last.Seq {
 		c.vetted = v.recovery
 	} else {
-		c.orphanedBy, c.keptSeq = v.recovery, kept
+		c.orphanedBy, c.keptSeq, c.keptUnsure = v.recovery, kept, unsure
 	}
 	c.askForTick()
 }
 
-// agreedWith returns the newest branch and the last change that the log shares with one that goes on.
-func (c *Copy) agreedWith(active record.FailoverLog) (record.BranchID, record.Seq) {
+// agreedWith returns the newest branch and the last change that the log is known to share with one that goes on. It is
+// unsure if they may have parted in a branch that has been pruned.
+func (c *Copy) agreedWith(active record.FailoverLog) (_ record.BranchID, _ record.Seq, unsure bool) {
 	branch, end := record.Agree(c.log.Branches, c.log.Last, active, c.log.Last)
-	return branch, end.Seq
+	return branch, end.Seq, branch == 0 && record.MayShare(c.log.Branches, active)
+}
+
+func (c *Copy) sharesLastRecovery(active record.FailoverLog) bool {
+	last := c.log.Branches.LastRecovery()
+	return last != 0 && last == active.LastRecovery()
 }
 
 // OrphanedBy reports whether the copy of a stopped node has changes that an active's log lacks. If so it is an orphan.
-func (c *Copy) OrphanedBy(active record.FailoverLog) bool {
+// Where the logs no longer show that, it is none unless the partition has been recovered without it.
+func (c *Copy) OrphanedBy(active record.FailoverLog, everRecovered bool) bool {
 	c.lock()
 	defer c.unlock()
-	_, c.keptSeq = c.agreedWith(active)
+	_, c.keptSeq, c.keptUnsure = c.agreedWith(active)
+	if c.keptUnsure && (c.sharesLastRecovery(active) || !everRecovered && c.log.Branches.LastLoss() == 0) {
+		return false
+	}
 	return c.keptSeq < c.log.Last.Seq
 }
 
@@ -142,7 +163,7 @@ func (c *Copy) StartSettingAside() (*SettingAside, error) {
 	s := &SettingAside{Snapshotting: c.startSnapshot(ticket), recovery: c.orphanedBy}
 	s.Orphan = history.Orphan{
 		Cluster: uint64(settings.Cluster), History: uint64(settings.History), Partitions: settings.Partitions, Partition: c.id,
-		Kept: c.keptSeq, Last: l.Last, LastMs: l.TimeMs, Branches: slices.Clone(l.Branches), Base: s.base,
+		Kept: c.keptSeq, Unsure: c.keptUnsure, Last: l.Last, LastMs: l.TimeMs, Branches: slices.Clone(l.Branches), Base: s.base,
 	}
 	next := c.applied + 1
 	if applied, _ := l.At(c.applied); max(c.keptSeq, l.Floor().Seq) < applied.Seq {

@@ -1,10 +1,12 @@
 package history
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 
@@ -24,6 +26,7 @@ const (
 	orphanFormat blockfile.Format = "batonorp"
 
 	orphanPrefix, orphanSuffix = "partition-", ".orphan"
+	unsureSuffix               = ".unsure" + orphanSuffix
 	orphanKeys, orphanRecords  = 'k', 'r'
 )
 
@@ -34,6 +37,8 @@ type Orphan struct {
 	Partition        record.PartitionID
 	// Kept is the last change that the cluster is known to have too.
 	Kept record.Seq
+	// Unsure says that the cluster may have later ones too. Only the file's name holds that.
+	Unsure bool `cbor:"-"`
 	// Last, LastMs and Branches describe the whole log.
 	Last     record.Point
 	LastMs   int64
@@ -43,7 +48,23 @@ type Orphan struct {
 
 // Name is the file's. It is the same if a node sets one copy aside twice.
 func (o *Orphan) Name() string {
-	return fmt.Sprintf("%s%05d-%v-%d%s", orphanPrefix, o.Partition, o.Branches.At(o.Last.Index), o.Last.Seq, orphanSuffix)
+	suffix := orphanSuffix
+	if o.Unsure {
+		suffix = unsureSuffix
+	}
+	return fmt.Sprintf("%s%05d-%v-%d%s", orphanPrefix, o.Partition, o.Branches.At(o.Last.Index), o.Last.Seq, suffix)
+}
+
+// IsIn reports whether a folder has a whole file of the orphan. That may hold records which have been trimmed since.
+func (o *Orphan) IsIn(disk host.Disk) bool {
+	file, err := disk.Open(o.Name(), host.ReadOnly)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	r, err := NewOrphanReader(bufio.NewReader(io.NewSectionReader(file, 0, math.MaxInt64)), o.Name())
+	return err == nil && r.Kept == o.Kept &&
+		r.Visit(func([]byte) error { return nil }, func(record.Index, record.Record) error { return nil }) == nil
 }
 
 // IsOrphan reports whether a file has an orphan's name.
@@ -99,9 +120,9 @@ type OrphanReader struct {
 	blocks *blockfile.Reader
 }
 
-// NewOrphanReader reads the description.
-func NewOrphanReader(from io.Reader) (r *OrphanReader, err error) {
-	r = &OrphanReader{}
+// NewOrphanReader reads the description in a file of some name.
+func NewOrphanReader(from io.Reader, name string) (r *OrphanReader, err error) {
+	r = &OrphanReader{Orphan: Orphan{Unsure: strings.HasSuffix(name, unsureSuffix)}}
 	if r.blocks, err = blockfile.NewReader(from, orphanFormat); err != nil {
 		return nil, err
 	}

@@ -75,7 +75,10 @@ func parseAnchor(b []byte) (anchor, error) {
 		stamp: blockfile.Stamp(le.Uint32(b[8:])), salt: le.Uint64(b[16:]), ringBytes: int64(le.Uint64(b[24:])), start: Position(le.Uint64(b[32:])),
 		owner: blockfile.Owner{Cluster: le.Uint64(b[40:]), Node: uint32(le.Uint64(b[48:]))},
 	}
-	return a, a.stamp.Check()
+	if err := a.stamp.Check(); err != nil || a.ringBytes > 0 {
+		return a, err
+	}
+	return anchor{}, fmt.Errorf("%w: its ring has no room", blockfile.ErrCorrupt)
 }
 
 // transfer reads or writes b at p, in two parts if it passes the ring's end.

@@ -154,6 +154,19 @@ func Agree(a FailoverLog, aLast Point, b FailoverLog, bLast Point) (BranchID, Po
 	return 0, Point{}
 }
 
+// MayShare reports, of two logs with no common branch, whether they may have changes in common all the same. Those
+// would lie in branches that one of them has pruned.
+func MayShare(a, b FailoverLog) bool {
+	if len(a) == 0 || len(b) == 0 {
+		return false
+	}
+	if a[0].ID > b[0].ID {
+		a, b = b, a
+	}
+	later := slices.IndexFunc(a, func(branch Branch) bool { return branch.ID > b[0].ID })
+	return b[0].Seq > 0 && (later < 0 || a[later].Seq > 0)
+}
+
 // LastLoss returns the newest branch that followed a restore or a forced recovery, even if it has been pruned, or 0.
 func (f FailoverLog) LastLoss() BranchID {
 	for _, b := range slices.Backward(f) {

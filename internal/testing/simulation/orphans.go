@@ -100,7 +100,7 @@ func (c *cluster) findOrphans() error {
 func (c *cluster) awaitOrphan(what string, s *server, p int, through record.Seq) error {
 	covers := func(name string) bool {
 		var partition, branch, seq uint64
-		_, err := fmt.Sscanf(strings.ReplaceAll(name, "-", " "), "partition %d %x %d.orphan", &partition, &branch, &seq)
+		_, err := fmt.Sscanf(strings.NewReplacer("-", " ", ".unsure", "").Replace(name), "partition %d %x %d.orphan", &partition, &branch, &seq)
 		return err == nil && int(partition) == p && record.Seq(seq) >= through
 	}
 	found := false
