@@ -23,6 +23,7 @@
 //	home.go            steps 1 and 2 at the home, with plan.go, pieces.go and decision.go
 //	lender.go          steps 1 and 3 at a lender, and the home's answer to its question
 //	clerk.go           steps 3 and 4 at the home, and those questions
+//	reads.go           what takes the place of all four if it only reads
 //	message.go         what nodes say to each other; calls.go and wire.go carry it
 //	delays.go          what becomes of one that meets a long script
 //	runner.go          runs one of those operations
@@ -51,6 +52,7 @@ type Office struct {
 
 	wires   map[partmap.NodeID]*wire
 	resting map[*loop.Task]uint64 // those in a rest, and the order in which they began it
+	looks   map[lookName]*looking // that await their confirmation
 	lastTag uint64
 	news    *loop.Task
 	clerk   clerk
@@ -61,7 +63,7 @@ type Office struct {
 
 // NewOffice returns a worker's.
 func NewOffice(env *exec.Env, w *exec.Worker) *Office {
-	o := &Office{env: env, worker: w, wires: map[partmap.NodeID]*wire{}, resting: map[*loop.Task]uint64{}}
+	o := &Office{env: env, worker: w, wires: map[partmap.NodeID]*wire{}, resting: map[*loop.Task]uint64{}, looks: map[lookName]*looking{}}
 	o.news = w.NewTask(o.followMap)
 	o.clerk.init(o)
 	return o

@@ -9,7 +9,6 @@ import (
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/replica/admit"
-	"example.com/baton/internal/replica/ledger"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/store"
@@ -45,7 +44,7 @@ func (b *borrowing) trial(nowMs int64) command.Trial {
 	return command.Trial{TriedMs: b.timeMs, EffectMs: nowMs + b.aheadMs, Lifetimes: b.lifetimes}
 }
 
-func (d *decision) Class() admit.Class { return max(d.home.class, admit.Delete) }
+func (d *decision) Class() admit.Class { return d.home.class }
 
 // Begin is called only if the transaction's number is the next.
 func (d *decision) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
@@ -62,7 +61,7 @@ func (d *decision) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 		return v, true
 	case len(d.lenders) > 0 && (a == nil || !desk.IsOpen(a.Attempt)):
 		d.mustRun = true
-	case o.Outranks(d.age) && a != nil:
+	case o.Outranks(d.age) && a != nil && !a.looks:
 		d.yielded = true
 	case o.Exists():
 		return d.await(t, desk, o), false
@@ -77,15 +76,6 @@ func (d *decision) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 	d.again = true
 	t.Abort(false)
 	return v, false
-}
-
-// await waits for a loan as any command does.
-func (d *decision) await(t *partition.Txn, desk *ledger.Desk, o ledger.Obstacle) partition.Verdict {
-	d.loanSince = o.Since
-	d.Op.LoanWait.Meet(o.Loan)
-	desk.Admit(&d.Op.LoanWait, d.Task)
-	t.Abort(false)
-	return partition.Verdict{Outcome: partition.Wait, Until: o.Until}
 }
 
 // outweighs reports whether more would have to travel if the bulky lender were the home.
@@ -159,7 +149,7 @@ func (d *decision) runWithLoans(t *partition.Txn, steps func() error) (err error
 	if guests.Keys != nil {
 		tx.Evict(made)
 	}
-	if err != nil {
+	if err != nil || d.reads() {
 		return err
 	}
 	debt, bytes := record.Debt{Attempt: a.Attempt, Shares: make([]record.Share, len(a.loans))}, 0

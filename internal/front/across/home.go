@@ -8,6 +8,7 @@ import (
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/replica/admit"
 	"example.com/baton/internal/replica/ledger"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
@@ -33,12 +34,13 @@ type transaction struct {
 	attempt *attempt // nil between two
 
 	// These are what earlier attempts have taught.
-	patience time.Duration
-	rest     rest
-	first    *share // the lender to ask before the others, if any
-	yielded  bool   // to a loan of one of the home's own keys
-	needs    int    // the memory for what it borrows
-	mustRun  bool   // its number is the next, whatever a first look says
+	patience  time.Duration
+	rest      rest
+	first     *share // the lender to ask before the others, if any
+	yielded   bool   // to a loan of one of the home's own keys
+	needs     int    // the memory for what it borrows
+	looksLeft int    // before a read borrows its keys
+	mustRun   bool   // its number is the next, whatever a first look says
 
 	commit record.Index // or 0 if that is not known
 }
@@ -50,7 +52,9 @@ type attempt struct {
 	loans   []borrowing // one for each lender
 	bytes   int         // that they have sent
 	ended   bool
-	due     host.Instant // when to give its loans back, if it has any and still lacks others
+	// looks says that it takes no loans, and confirming that it has come to its last step (reads.go).
+	looks, confirming bool
+	due               host.Instant // when to give its loans back, if it has any and still lacks others
 }
 
 type borrowing struct {
@@ -75,6 +79,12 @@ func (o *Office) Run(req *Request) {
 			req.Job.Fail(failure)
 		}
 	}
+	if t.reads() {
+		t.looksLeft = maxLooks
+		for _, s := range t.lenders {
+			s.class = admit.Change // so that its loans leave the room that is kept for deletes
+		}
+	}
 	r.start(t.open)
 }
 
@@ -95,8 +105,8 @@ func (t *transaction) open() (done bool) {
 		case obstacle.Outranks(t.age):
 			v.Queue(&t.place, obstacle)
 			return
-		case t.mustRun || v.MayRun(t.req.Job.Numbered):
-			t.attempt = &attempt{beganMs: v.TimeMs(&t.Request), due: host.Never}
+		case t.mustRun || t.reads() || v.MayRun(t.req.Job.Numbered):
+			t.attempt = &attempt{beganMs: v.TimeMs(&t.Request), due: host.Never, looks: t.looksLeft > 0}
 			t.attempt.Attempt = record.Attempt{Home: t.copy.ID(), Recovery: v.Recovery, Epoch: v.Epoch(), ID: t.Host.Random()}
 			v.Open(t.attempt.Attempt)
 		}
@@ -128,12 +138,8 @@ func (t *transaction) borrow() (done bool) {
 	var late *share
 	for i := range a.loans {
 		switch b := &a.loans[i]; {
-		case b.backFor != "":
-			t.endAttempt(false)
-			return t.answer(once.Retry, []byte(b.backFor))
-		case b.failed:
-			t.rest.begin(b.partition, b.sentIn, t.Request.Now)
-			return t.tryAgain(b.share)
+		case b.backFor != "" || b.failed:
+			return t.lose(b)
 		case b.ruling == outranked:
 			return t.tryAgain(b.share)
 		case b.ruling == lent:
@@ -144,8 +150,8 @@ func (t *transaction) borrow() (done bool) {
 			late = b.share
 		}
 	}
-	if a.bytes > maxBytes {
-		return t.decide(&decision{transaction: t, veto: &grant{ruling: refused, text: []byte(errTooLarge.Error())}})
+	if err := t.checkSize(); err != nil {
+		return t.decide(&decision{transaction: t, veto: &grant{ruling: refused, text: []byte(err.Error())}})
 	}
 	if a.bytes > exec.SmallBytes && !t.Working.Try(a.bytes) {
 		t.needs = a.bytes
@@ -154,7 +160,7 @@ func (t *transaction) borrow() (done bool) {
 	if late == nil {
 		return t.decide(&decision{transaction: t})
 	}
-	if granted > 0 && a.due == host.Never {
+	if granted > 0 && a.due == host.Never && !a.looks {
 		a.due = t.Request.Now.Add(t.patience)
 	}
 	if t.Request.Now >= a.due {
@@ -173,15 +179,49 @@ func (t *transaction) borrow() (done bool) {
 	return false
 }
 
+// lose ends an attempt to which a lender has given no answer.
+func (t *transaction) lose(b *borrowing) (done bool) {
+	if b.backFor != "" {
+		t.endAttempt(false)
+		return t.answer(once.Retry, []byte(b.backFor))
+	}
+	t.rest.begin(b.partition, b.sentIn, t.Request.Now)
+	return t.tryAgain(b.share)
+}
+
+// checkSize is for what the lenders have sent so far.
+func (t *transaction) checkSize() error {
+	values := 0
+	for i := range t.attempt.loans {
+		values += len(t.attempt.loans[i].values)
+	}
+	switch {
+	case values > maxBytes || t.attempt.bytes > maxBytes && !t.reads():
+		return errTooLarge
+	case t.attempt.bytes > maxReadBytes:
+		return errReadTooLarge
+	}
+	return nil
+}
+
 func (t *transaction) ask(b *borrowing, alone bool) {
-	a, task := t.attempt, t.Task
+	a, k := t.attempt, lend
+	if a.looks {
+		k = look
+	}
 	p := petition{attempt: a.Attempt, age: t.age, alone: alone, mayRehome: !t.req.Final, proto: t.req.Proto, claim: b.claim}
-	message := p.encode()
+	message := p.encode(k)
 	if b.asked = true; len(message) > maxBytes {
 		b.grant = grant{ruling: refused, text: []byte(errTooLarge.Error())}
-		task.Post()
+		t.Task.Post()
 		return
 	}
+	t.send(b, message)
+}
+
+// send is for a message whose answer is a grant.
+func (t *transaction) send(b *borrowing, message []byte) {
+	a, task := t.attempt, t.Task
 	b.sentIn = t.Env.Map().Entries[b.partition].Epoch
 	t.office.call(b.partition, message, func(status once.Status, answer []byte) {
 		if isHandBack(status, answer) {
@@ -189,9 +229,12 @@ func (t *transaction) ask(b *borrowing, alone bool) {
 		} else if status != once.Done || !b.decode(bytes.Clone(answer)) {
 			b.grant, b.failed = grant{}, true
 		}
+		if status == once.Retry && string(answer) == errMalformed { // the node is too old to know a look
+			t.looksLeft = 0
+		}
 		b.cameAt = t.office.env.Host.Now()
 		if a.bytes += len(answer); a.ended {
-			t.office.giveBack(a.Attempt, b)
+			t.office.giveBack(a, b)
 		} else {
 			task.Post()
 		}
@@ -199,9 +242,13 @@ func (t *transaction) ask(b *borrowing, alone bool) {
 }
 
 // giveBack ends a loan of an attempt that will never commit. If the message is lost, the lender will ask.
-func (o *Office) giveBack(a record.Attempt, b *borrowing) {
-	if b.ruling == lent {
-		o.call(b.partition, encodeReturn(b.loan.Epoch, &record.Return{Attempt: a, Loan: b.loan.Index}, nil), func(once.Status, []byte) {})
+func (o *Office) giveBack(a *attempt, b *borrowing) {
+	switch {
+	case b.ruling != lent || a.confirming:
+	case a.looks:
+		o.call(b.partition, encodeConfirmation(a.Attempt), func(once.Status, []byte) {})
+	default:
+		o.call(b.partition, encodeReturn(b.loan.Epoch, &record.Return{Attempt: a.Attempt, Loan: b.loan.Index}, nil), func(once.Status, []byte) {})
 	}
 }
 
@@ -217,12 +264,13 @@ func (t *transaction) endAttempt(mayHaveCommitted bool) {
 		t.office.Committed.Add(1)
 		return
 	}
-	t.office.Dropped.Add(1)
-	if mayHaveCommitted && !known {
+	if mayHaveCommitted && t.reads() {
+		t.office.Committed.Add(1)
+	} else if t.office.Dropped.Add(1); mayHaveCommitted && !known {
 		return
 	}
 	for i := range a.loans {
-		t.office.giveBack(a.Attempt, &a.loans[i])
+		t.office.giveBack(a, &a.loans[i])
 	}
 }
 
@@ -251,13 +299,21 @@ func (t *transaction) decide(d *decision) (done bool) {
 		due = t.deadline()
 	}
 	t.perform(&j, due, func() bool {
-		if d.again {
+		switch {
+		case d.again:
 			return t.tryAgain(nil)
+		case t.attempt != nil && t.attempt.looks && d.veto == nil && t.verdict.Outcome == partition.Go:
+			return t.confirm()
 		}
-		t.endAttempt(true)
-		t.then(t.save)
-		return true
+		return t.finish()
 	})
+	return true
+}
+
+// finish ends the attempt in which the job has run.
+func (t *transaction) finish() (done bool) {
+	t.endAttempt(true)
+	t.then(t.save)
 	return true
 }
 
@@ -289,7 +345,7 @@ func (t *transaction) countCalls() {
 // repay waits until the lenders have saved their shares. An earlier sending, or an earlier active, may have committed.
 func (t *transaction) repay() (done bool) {
 	repaid := true
-	if t.commit != 0 || !t.gate().Wrote() || len(t.lenders) > 0 {
+	if !t.reads() && (t.commit != 0 || !t.gate().Wrote() || len(t.lenders) > 0) {
 		var debt record.Debt
 		var claimed bool
 		var epoch record.Epoch

@@ -18,6 +18,8 @@ import (
 const (
 	// maxBytes bounds all that a transaction borrows, and all that it owes. The rest is for what goes with that.
 	maxBytes = record.MaxBytes - 64<<10
+	// maxReadBytes takes its place for a read, whose reply need not fit in a record.
+	maxReadBytes = 64 << 20
 	// quickBytes is as much as a worker copies itself. A lender with more would also rather be the home.
 	quickBytes = 64 << 10
 	// petitionTime is how long one stands in line. Its home then asks again, for the same place, unless the transaction has
@@ -30,6 +32,8 @@ const (
 
 var errTooLarge = errors.New("ERR a transaction may bring at most 32 MiB from other partitions, and send as much back")
 
+var errReadTooLarge = errors.New("ERR the reply would be larger than 64 MiB")
+
 // Serve takes another node's message for a partition. Its memory must be its own.
 func (o *Office) Serve(p record.PartitionID, message []byte, answer Answerer) {
 	if len(message) == 0 || kind(message[0]) == ping {
@@ -40,8 +44,13 @@ func (o *Office) Serve(p record.PartitionID, message []byte, answer Answerer) {
 		o.callDirectly(p, message[1:], answer)
 		return
 	}
+	f := &record.Fields{Rest: message[1:]}
+	if kind(message[0]) == confirm {
+		o.confirm(lookName{f.Attempt(), p}, answer)
+		return
+	}
 	r := o.newRunner()
-	s, f := service{r, answer}, &record.Fields{Rest: message[1:]}
+	s := service{r, answer}
 	if r.copy, r.verdict = r.Locate(o.env.Keeper(), p); r.copy == nil {
 		r.start(func() bool { return s.refuse(o.env.RefusalFor(r.verdict).Text) })
 		return
@@ -49,6 +58,9 @@ func (o *Office) Serve(p record.PartitionID, message []byte, answer Answerer) {
 	switch kind(message[0]) {
 	case lend:
 		l := &lending{service: s}
+		r.start(func() bool { return l.start(f) })
+	case look:
+		l := &looking{lending: lending{service: s}}
 		r.start(func() bool { return l.start(f) })
 	case give:
 		t := &taking{service: s}
@@ -97,16 +109,24 @@ type lending struct {
 }
 
 func (l *lending) start(f *record.Fields) (done bool) {
+	if !l.prepare(f, l) {
+		return l.refuse(errMalformed)
+	}
+	l.perform(&l.job, l.deadline(), l.conclude(l.report))
+	return true
+}
+
+// prepare reads the petition, and makes its job.
+func (l *lending) prepare(f *record.Fields, part exec.Part) (ok bool) {
 	entries := l.Env.Map().Entries
 	if !l.decode(f) || int(l.attempt.Home) >= len(entries) {
-		return l.refuse(errMalformed)
+		return false
 	}
 	l.homeActive = entries[l.attempt.Home].Active
 	first, _ := l.Env.Keeper().Env.Settings.SlotsOf(l.copy.ID())
-	l.job = exec.Job{Steps: l.tried, Exec: len(l.tried) > 0, Slot: first, Access: l.Client.Access, Part: l}
+	l.job = exec.Job{Steps: l.tried, Exec: len(l.tried) > 0, Slot: first, Access: l.Client.Access, Part: part}
 	l.Out.Proto = l.proto
 	l.place.Age, l.mayGoBack = l.age, true
-	l.perform(&l.job, l.deadline(), l.conclude(l.report))
 	return true
 }
 
@@ -155,6 +175,16 @@ func unchanged(t *partition.Txn, watches []Watch) bool {
 // Run leaves t with no changes, and with the loan as its tie. Even the expiry of a key that is due comes back with the
 // return, so the keys are then just as they were here.
 func (l *lending) Run(call *command.Call, t *partition.Txn, quick bool, run func([]exec.Step) error) error {
+	if err := l.gather(call, t, quick, run); err != nil || l.grant.ruling != lent {
+		return err
+	}
+	l.grant.changes = t.Tx.TakeBack()
+	t.Tie((&record.Loan{Attempt: l.attempt, Age: l.age, Keys: l.locked()}).Tie())
+	return nil
+}
+
+// gather tries the commands, and fills the grant with what the home needs.
+func (l *lending) gather(call *command.Call, t *partition.Txn, quick bool, run func([]exec.Step) error) error {
 	g, start := grant{ruling: lent, recovery: l.grant.recovery, timeMs: t.Tx.Now(), full: t.Full, room: t.Tx.Room()}, len(call.Out.Buf)
 	g.slot, g.bytes = measure(t.Tx, l.travelling, quick)
 	switch {
@@ -178,11 +208,9 @@ func (l *lending) Run(call *command.Call, t *partition.Txn, quick bool, run func
 	for _, key := range l.travelling {
 		g.values = t.Tx.AppendValue(g.values, key)
 	}
-	if len(g.values)+t.Tx.LoggedBytes()+len(call.Out.Buf)-start > maxBytes {
+	if len(g.values)+t.Tx.LoggedBytes() > maxBytes || len(call.Out.Buf)-start > maxReadBytes {
 		return errTooLarge
 	}
-	g.changes = t.Tx.TakeBack()
-	t.Tie((&record.Loan{Attempt: l.attempt, Age: l.age, Keys: l.locked()}).Tie())
 	l.grant = g
 	return nil
 }
@@ -203,9 +231,11 @@ func measure(tx *store.Tx, keys [][]byte, quick bool) (slot, bytes int) {
 	return slot, bytes
 }
 
+func (l *lending) failed() bool { return len(l.Out.Buf) > 0 && l.Out.Buf[0] == '-' }
+
 func (l *lending) report() []byte {
 	switch out := l.Out.Buf; {
-	case len(out) > 0 && out[0] == '-': // the job has failed
+	case l.failed():
 		l.grant = grant{ruling: refused, text: out[1 : len(out)-2]}
 	case l.grant.ruling == lent:
 		l.grant.loan, l.grant.text = l.gate().Logged(), out
@@ -235,8 +265,14 @@ func (k *taking) start(f *record.Fields) (done bool) {
 	return true
 }
 
-// Class is one that no shortage refuses.
-func (*taking) Class() admit.Class { return admit.Delete }
+// Class is one that no shortage refuses. A small one does not wait either, since its keys cannot even be read until then.
+func (k *taking) Class() admit.Class {
+	const smallBytes = 4 << 10
+	if len(k.changes) <= smallBytes {
+		return admit.Unlock
+	}
+	return admit.Delete
+}
 
 func (k *taking) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 	desk, r := t.Desk(), k.tie.Return()

@@ -21,6 +21,8 @@ const (
 	give                // | epoch of the loan | a tie that Returns | changes |, answered with nothing once the loan is over
 	inquire             // | attempt | lender | loan |, answered with needed or void
 	relay               // another message, which the node is to pass on to the partition's active
+	look                // a petition of a read, answered with a grant that has no loan. Older nodes call it malformed.
+	confirm             // | attempt |, answered with a grant that has only a ruling
 )
 
 // The answers to an inquiry.
@@ -86,8 +88,8 @@ func readList(f *record.Fields) (list [][]byte) {
 	return list
 }
 
-func (p *petition) encode() []byte {
-	b := p.attempt.Append(append(make([]byte, 0, 256), byte(lend)))
+func (p *petition) encode(k kind) []byte {
+	b := p.attempt.Append(append(make([]byte, 0, 256), byte(k)))
 	b = record.AppendNumbers(b, p.age, number(p.alone), number(p.mayRehome), uint64(p.proto), uint64(p.class), number(p.byValue()))
 	b = record.AppendNumbers(appendList(b, p.keys), uint64(len(p.watches)))
 	for _, w := range p.watches {
@@ -173,6 +175,8 @@ func encodeReturn(epoch record.Epoch, r *record.Return, changes []byte) []byte {
 	b := record.AppendNumbers(append(make([]byte, 0, 64+len(changes)), byte(give)), uint64(epoch))
 	return record.AppendElement(record.AppendElement(b, r.Tie()), changes)
 }
+
+func encodeConfirmation(a record.Attempt) []byte { return a.Append([]byte{byte(confirm)}) }
 
 func encodeInquiry(lender record.PartitionID, l *record.Loan) []byte {
 	return record.AppendNumbers(l.Attempt.Append([]byte{byte(inquire)}), uint64(lender), uint64(l.Index))

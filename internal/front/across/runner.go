@@ -129,6 +129,15 @@ func (r *runner) Retry(j *exec.Job) (done bool) {
 	return r.verdict.Outcome != partition.Wait || r.goesBack(j) || !r.Park(min(r.verdict.Until, r.due), partition.Deadline) || r.Request.Now >= r.due
 }
 
+// await waits for a loan as any command does.
+func (r *runner) await(t *partition.Txn, desk *ledger.Desk, o ledger.Obstacle) partition.Verdict {
+	r.loanSince = o.Since
+	r.Op.LoanWait.Meet(o.Loan)
+	desk.Admit(&r.Op.LoanWait, r.Task)
+	t.Abort(false)
+	return partition.Verdict{Outcome: partition.Wait, Until: o.Until}
+}
+
 // Settle is never called, since operations poll their own gates.
 func (*runner) Settle(*exec.HeldReply, host.Instant) bool {
 	panic("across: a runner releases no replies")

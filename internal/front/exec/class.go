@@ -67,7 +67,7 @@ func (j *Job) mayBeBrief() bool {
 // yieldOf says for which records a job should wait to leave memory. On a link other clients wait behind it, so there it
 // waits only briefly, unless both it and those records are huge.
 func (x *Executor) yieldOf(j *Job, class admit.Class) admit.Yield {
-	if class < admit.MayGrow {
+	if class != admit.MayGrow && class != admit.Grow {
 		return admit.ToNothing
 	}
 	bytes := 0

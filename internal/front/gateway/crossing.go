@@ -235,7 +235,9 @@ func (c *client) cross(r *request, s span) {
 		w.heat.add(slot, 1)
 	}
 	r.crossing = &crossing{span: s, account: c.account, request: r}
-	r.verb, r.onlyReads = once.Write, r.verb == once.Read
+	if r.verb == once.Read && r.mayPublish {
+		r.verb, r.onlyReads = once.Write, true
+	}
 	c.start(r, home)
 }
 
@@ -311,12 +313,23 @@ func (a *account) rehome(r *request, answer []byte) {
 	a.addCrossing(r, int(slot))
 }
 
-// appendAcross writes a lane's write.
+// numberCrossing is for a read whose home is too old to take it without a number.
+func (q *queue) numberCrossing(r *request) {
+	if r.client != nil {
+		r.verb, r.onlyReads = once.Write, true
+		q.reads, r.client.reads = q.reads-1, r.client.reads-1
+	}
+	q.rewindCalmly()
+}
+
+// appendAcross writes a lane's write or read.
 func appendAcross(b []byte, h *once.Header, r *request) []byte {
 	var final uint64
 	if r.crossing != nil && r.crossing.rehomed {
 		final = 1
 	}
-	h.Verb = once.Across
+	if h.Verb = once.Across; r.verb == once.Read {
+		h.ID, h.Number, h.Floor = 0, 0, 0
+	}
 	return once.AppendNumber(h.Append(b, 1+r.args), final)
 }

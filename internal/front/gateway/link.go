@@ -231,7 +231,7 @@ func (l *link) send(q *queue, r *request) {
 	case once.Wait:
 		h.Waited = l.account.now.Sub(r.pop.arrived)
 	}
-	if r.verb == once.Write && q.isLane() {
+	if (r.verb == once.Write || r.verb == once.Read) && q.isLane() {
 		l.out.Buf = appendAcross(l.out.Buf, &h, r)
 	} else {
 		l.out.Buf = h.Append(l.out.Buf, r.args)

@@ -51,7 +51,9 @@ func (ln *Link) submitLoose(h *once.Header, args [][]byte) {
 	}
 	tr := ln.reader
 	tr.copy, tr.firstSlot, tr.header, tr.sentAs, tr.Env, tr.Client = c, slot, *h, h.Verb, x.Env, ln.clientIn(0)
-	tr.header.Verb = h.Plain()
+	if tr.header.Verb = h.Plain(); h.Number == 0 {
+		tr.header.Verb = once.Read
+	}
 	tr.read(req, exec.OwnArgs(args[1:]))
 	if req.Job.HasScript() && tr.hearsOfProgress() {
 		req.Running = func() {
@@ -67,7 +69,7 @@ func (ln *Link) submitLoose(h *once.Header, args [][]byte) {
 // read makes a transaction of a request's commands.
 func (tr *track) read(req *across.Request, args [][]byte) {
 	j := &req.Job
-	*j = exec.Job{Slot: tr.firstSlot, Access: tr.Client.Access, Tagged: true, Mails: true}
+	*j = exec.Job{Slot: tr.firstSlot, Access: tr.Client.Access, Tagged: true, Mails: tr.header.Verb == once.Write}
 	for len(args) > 0 && j.Failure == "" {
 		words, rest, _ := once.CutCommand(args)
 		if !command.Is(words[0], "watch") {
@@ -82,14 +84,17 @@ func (tr *track) read(req *across.Request, args [][]byte) {
 	case j.Failure != "":
 	case partmap.DatabaseOfSlot(tr.firstSlot) != 0:
 		j.Failure = errOnlyDatabase0
-	case len(j.Watches) > 0, len(req.Watches) > 0 && !j.Exec:
+	case len(j.Watches) > 0, len(req.Watches) > 0 && (!j.Exec || !j.Mails):
 		j.Failure = command.ErrTextSyntax
 	case len(j.Steps) == 1 && (j.Steps[0].Spec.Scope == command.Sweep || !j.Exec && j.Steps[0].Spec.Publishes()):
 		j.Failure = errNotTagged
 	}
-	tr.number(j)
-	numbered := tr.numbered
-	j.Numbered, req.Client, tr.steps = &numbered, tr.Client, nil
+	if req.Client, tr.steps = tr.Client, nil; tr.header.Verb == once.Write {
+		tr.number(j)
+		j.Numbered = new(tr.numbered)
+	} else if j.Failure != "" {
+		j.Fail(j.Failure)
+	}
 }
 
 // readWatch is given WATCH, where the watch began, and keys.

@@ -16,7 +16,7 @@ const (
 	History                   // its budget is full of changes that a named consumer has not read
 	DeletesOnly               // the disk is full, and half of the journal
 	DeletesUntilTrim          // likewise, but a trim can make room
-	CommitsOnly               // the rest of the journal is for consumers' commits and role changes
+	CommitsOnly               // the rest of the journal is for consumers' commits, the ends of loans and role changes
 	shortages
 )
 
@@ -46,6 +46,8 @@ const (
 	MayGrow
 	// Grow adds data.
 	Grow
+	// Unlock is a small record that ends a loan. It is last, since nodes send each other the numbers of the rest.
+	Unlock
 	classes
 )
 
@@ -72,6 +74,7 @@ var table = [classes][shortages]Action{
 	Change:       {Run, Run, Run, Run, Run, alone, Wait, Wait},
 	MayGrow:      {Run, Wait, Run, Run, Run, alone, Wait, Wait},
 	Grow:         {Run, Wait, Refuse, Refuse, Refuse, Refuse, Wait, Wait}, // a numbered write's refusal is logged, so it needs room too
+	Unlock:       {Run, Run, Run, Run, Run, Run, Run, Run},
 }
 
 // Decide returns Run, Wait or Refuse. A job is shared if other clients' requests are queued behind it.

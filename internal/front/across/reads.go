@@ -1,0 +1,161 @@
+package across
+
+// A transaction that only reads has no number, and as a rule logs and locks nothing.
+//
+//  1. Look. Each lender answers as for a loan, but only watches the keys.
+//  2. The home runs the job, as a read.
+//  3. Confirm. Each lender lets any loans of the keys end, and says whether they have changed or fallen due.
+//
+// If none has, then all had those values when the home ran the job. Keys that keep changing are borrowed in the end, and
+// given back unchanged. The home still logs nothing.
+
+import (
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/exec"
+	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/replica/admit"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/record"
+)
+
+// maxLooks is how often a read may find its keys changed before it borrows them.
+const maxLooks = 2
+
+// lookName is what a confirmation calls a look.
+type lookName struct {
+	attempt record.Attempt
+	lender  record.PartitionID
+}
+
+// looking serves a look, and then its confirmation.
+type looking struct {
+	lending
+	watches    []partition.Watch // of every time that the job has begun; the last len(keys) count
+	confirming bool
+}
+
+func (l *looking) start(f *record.Fields) (done bool) {
+	if !l.prepare(f, l) {
+		return l.refuse(errMalformed)
+	}
+	l.perform(&l.job, l.deadline(), l.tell)
+	return true
+}
+
+func (*looking) Class() admit.Class { return admit.Read }
+
+func (l *looking) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
+	desk := t.Desk()
+	if desk == nil {
+		t.Abort(false)
+		return partition.Verdict{Outcome: partition.Down}, false
+	}
+	if o := desk.Obstacle(l.keys, l.Request.Now); o.Exists() {
+		return l.await(t, desk, o), false
+	}
+	switch l.grant = (grant{ruling: lent}); {
+	case !l.confirming:
+		for _, key := range l.keys {
+			l.watches = append(l.watches, t.Watch(key))
+		}
+	case !t.Unchanged(l.watches[len(l.watches)-len(l.keys):]):
+		l.grant.ruling = changed
+	}
+	return v, true
+}
+
+func (l *looking) Run(call *command.Call, t *partition.Txn, quick bool, run func([]exec.Step) error) error {
+	if t.Span(slotsOf(l.keys)); l.confirming {
+		return nil
+	}
+	return l.gather(call, t, quick, run)
+}
+
+// tell answers the look. Values need not wait for their gate, since the confirmation's covers them.
+func (l *looking) tell() (done bool) {
+	name := lookName{l.attempt, l.copy.ID()}
+	if l.verdict.Outcome != partition.Go || l.failed() || l.grant.ruling != lent || l.office.looks[name] != nil {
+		return l.end()
+	}
+	l.office.looks[name] = l
+	l.answer(once.Done, l.report())
+	l.grant = grant{}
+	l.DropWork()
+	l.clearOutput()
+	l.then(func() bool {
+		if !l.confirming && l.waits(host.Never) {
+			return false
+		}
+		if delete(l.office.looks, name); !l.confirming {
+			l.unwatch()
+			return true
+		}
+		l.began, l.job = l.Request.Now, exec.Job{Slot: l.job.Slot, Part: l}
+		l.perform(&l.job, l.deadline(), l.end)
+		return true
+	})
+	return true
+}
+
+func (l *looking) end() (done bool) {
+	l.unwatch()
+	l.then(l.conclude(l.report))
+	return true
+}
+
+func (l *looking) unwatch() {
+	for _, w := range l.watches {
+		w.Close()
+	}
+}
+
+// confirm serves that message. A look that this office does not have counts as changed.
+func (o *Office) confirm(name lookName, answer Answerer) {
+	l := o.looks[name]
+	if l == nil || l.confirming {
+		answer(once.Done, (&grant{ruling: changed}).encode())
+		return
+	}
+	l.confirming, l.answer = true, answer
+	l.Task.Post()
+}
+
+// reads reports whether the transaction is such.
+func (t *transaction) reads() bool { return t.req.Job.Numbered == nil }
+
+// confirm is step 3 at the home.
+func (t *transaction) confirm() (done bool) {
+	a := t.attempt
+	a.confirming = true
+	for i := range a.loans {
+		a.loans[i].grant = grant{}
+		t.send(&a.loans[i], encodeConfirmation(a.Attempt))
+	}
+	t.then(t.awaitConfirmations)
+	return true
+}
+
+func (t *transaction) awaitConfirmations() (done bool) {
+	var busy []*share
+	for i := range t.attempt.loans {
+		switch b := &t.attempt.loans[i]; {
+		case b.backFor != "" || b.failed:
+			return t.lose(b)
+		case b.ruling == unanswered:
+			return !t.waits(host.Never) && t.tryAgain(nil)
+		case b.ruling != lent:
+			busy = append(busy, b.share)
+		}
+	}
+	switch {
+	case len(busy) == 0:
+		return t.finish()
+	case len(busy) == 1 && !t.req.Final && !t.home.byValue(): // a home's keys may change as often as they like
+		t.endAttempt(false)
+		return t.answer(once.Rehome, appendRehome(nil, resp.Slot(busy[0].keys[0]))[1:])
+	}
+	t.looksLeft--
+	return t.tryAgain(nil)
+}
