@@ -11,3 +11,5 @@
 **Test.** `TestOnlyTheValuesThatACommandJoinsTravel`.
 
 **Cost.** None that is known. The message is unchanged: a lender sends the keys that no tried command uses. An older one sends them all, as before.
+
+**A second reader** (a model) found that a lender's stream then had all its tried changes before those that the home had made. Both now note where each command's changes begin, and the home merges them (`TestAPartHasItsChangesInTheOrderOfTheirCommands`). With an older lender the tried ones still come first.

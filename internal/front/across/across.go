@@ -20,7 +20,7 @@
 // A transaction that holds loans may wait only for a younger one. If it meets an older one, it gives its loans back, and
 // waits with none. It keeps its age, so it gets through in the end.
 //
-//	home.go            steps 1 and 2 at the home, with plan.go, pieces.go and decision.go
+//	home.go            steps 1 and 2 at the home, with plan.go, pieces.go, decision.go and order.go
 //	lender.go          steps 1 and 3 at a lender, and the home's answer to its question
 //	clerk.go           steps 3 and 4 at the home, and those questions
 //	reads.go           what takes the place of all four if it only reads

@@ -65,17 +65,26 @@ func (d *decision) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 		d.yielded = true
 	case o.Exists():
 		return d.await(t, desk, o), false
-	default:
+	case a == nil || d.dateLoans(t.Tx.Now()):
 		d.hasChanged = !unchanged(t, d.home.watches)
-		for i := 0; a != nil && i < len(a.loans); i++ {
-			b := &a.loans[i]
-			b.aheadMs = a.aheadMs(b, t.Tx.Now()-d.Request.Now.Sub(b.cameAt).Milliseconds())
-		}
 		return v, true
 	}
 	d.again = true
 	t.Abort(false)
 	return v, false
+}
+
+// dateLoans compares the lenders' times with the commit's, and reports whether what they have tried still holds.
+func (d *decision) dateLoans(nowMs int64) (hold bool) {
+	a := d.attempt
+	for i := range a.loans {
+		b := &a.loans[i]
+		b.aheadMs = a.aheadMs(b, nowMs-d.Request.Now.Sub(b.cameAt).Milliseconds())
+		if trial := b.trial(nowMs); trial.Outdated() {
+			return false
+		}
+	}
+	return true
 }
 
 // outweighs reports whether more would have to travel if the bulky lender were the home.
@@ -87,7 +96,7 @@ func (d *decision) outweighs(tx *store.Tx) bool {
 	return bytes >= d.veto.bytes
 }
 
-func (d *decision) Run(call *command.Call, t *partition.Txn, quick bool, run func([]exec.Step) error) error {
+func (d *decision) Run(call *command.Call, t *partition.Txn, quick bool, run exec.Runner) error {
 	t.Span(slotsOf(d.home.locked()))
 	switch {
 	case d.hasChanged, d.veto != nil && d.veto.ruling == changed:
@@ -100,13 +109,14 @@ func (d *decision) Run(call *command.Call, t *partition.Txn, quick bool, run fun
 		return errors.New(string(d.veto.text))
 	}
 	if d.attempt == nil {
-		return run(d.steps)
+		_, err := run(d.steps)
+		return err
 	}
 	if quick && d.attempt.bytes > quickBytes {
 		return command.ErrOverBudget
 	}
 	start := len(call.Out.Buf)
-	err := d.runWithLoans(t, func() error { return run(d.withReplies(call)) })
+	err := d.runWithLoans(t, func() ([]int, error) { return run(d.withReplies(call)) })
 	if err == nil {
 		d.joinReplies(call.Out, start, &d.req.Job)
 	}
@@ -114,7 +124,7 @@ func (d *decision) Run(call *command.Call, t *partition.Txn, quick bool, run fun
 }
 
 // runWithLoans runs the steps with the lenders' values as guests, and makes a debt of what they do to those.
-func (d *decision) runWithLoans(t *partition.Txn, steps func() error) (err error) {
+func (d *decision) runWithLoans(t *partition.Txn, steps func() ([]int, error)) (err error) {
 	a, tx := d.attempt, t.Tx
 	guests := store.Guests{AheadMs: make([]int64, len(a.loans))}
 	room := int64(math.MaxInt64)
@@ -139,14 +149,19 @@ func (d *decision) runWithLoans(t *partition.Txn, steps func() error) (err error
 		}
 	}
 	hosted := tx.Growth()
+	var starts []int
 	if err == nil {
-		err = steps()
+		starts, err = steps()
 	}
 	if grown := tx.Growth() - hosted; errors.Is(err, store.ErrNoRoom) || err == nil && grown > max(record.MaxBytes, room) {
 		err = command.ErrOutOfMemory
 	}
 	made := make([][]byte, len(a.loans))
+	var makers [][]int
 	if guests.Keys != nil {
+		if err == nil {
+			makers = makersOf(tx, &guests, starts)
+		}
 		tx.Evict(made)
 	}
 	if err != nil || d.reads() {
@@ -161,7 +176,7 @@ func (d *decision) runWithLoans(t *partition.Txn, steps func() error) (err error
 		case b.standsIn && !moved:
 			changes = nil
 		case moved && !b.standsIn:
-			changes = append(slices.Clip(changes), record.ShiftDeadlines(made[i], b.aheadMs, 1)...)
+			changes = b.interleave(changes, record.ShiftDeadlines(made[i], b.aheadMs, 1), makers[i])
 		}
 		debt.Shares[i] = record.Share{Lender: b.partition, Recovery: b.recovery, Epoch: b.loan.Epoch, Loan: b.loan.Index, Changes: changes}
 		bytes += len(changes)

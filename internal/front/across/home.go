@@ -233,7 +233,7 @@ func (t *transaction) send(b *borrowing, message []byte) {
 			t.looksLeft = 0
 		}
 		b.cameAt = t.office.env.Host.Now()
-		if a.bytes += len(answer); a.ended {
+		if a.bytes += len(b.text) + len(b.changes) + len(b.values); a.ended {
 			t.office.giveBack(a, b)
 		} else {
 			task.Post()

@@ -174,7 +174,7 @@ func unchanged(t *partition.Txn, watches []Watch) bool {
 
 // Run leaves t with no changes, and with the loan as its tie. Even the expiry of a key that is due comes back with the
 // return, so the keys are then just as they were here.
-func (l *lending) Run(call *command.Call, t *partition.Txn, quick bool, run func([]exec.Step) error) error {
+func (l *lending) Run(call *command.Call, t *partition.Txn, quick bool, run exec.Runner) error {
 	if err := l.gather(call, t, quick, run); err != nil || l.grant.ruling != lent {
 		return err
 	}
@@ -184,7 +184,7 @@ func (l *lending) Run(call *command.Call, t *partition.Txn, quick bool, run func
 }
 
 // gather tries the commands, and fills the grant with what the home needs.
-func (l *lending) gather(call *command.Call, t *partition.Txn, quick bool, run func([]exec.Step) error) error {
+func (l *lending) gather(call *command.Call, t *partition.Txn, quick bool, run exec.Runner) error {
 	g, start := grant{ruling: lent, recovery: l.grant.recovery, timeMs: t.Tx.Now(), full: t.Full, room: t.Tx.Room()}, len(call.Out.Buf)
 	g.slot, g.bytes = measure(t.Tx, l.travelling, quick)
 	switch {
@@ -201,8 +201,8 @@ func (l *lending) gather(call *command.Call, t *partition.Txn, quick bool, run f
 		return nil // and the job is undone, to wait for memory
 	}
 	call.Lifetimes = &g.lifetimes
-	err := run(l.tried)
-	if call.Lifetimes = nil; err != nil {
+	starts, err := run(l.tried)
+	if call.Lifetimes, g.starts = nil, starts; err != nil {
 		return err
 	}
 	for _, key := range l.travelling {
@@ -287,7 +287,7 @@ func (k *taking) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 }
 
 // Run logs nothing if the loan is over. The answer then waits for the whole log, which has the record that ended it.
-func (k *taking) Run(_ *command.Call, t *partition.Txn, quick bool, _ func([]exec.Step) error) error {
+func (k *taking) Run(_ *command.Call, t *partition.Txn, quick bool, _ exec.Runner) error {
 	if t.Span(nil); !k.open {
 		return nil
 	}

@@ -150,7 +150,8 @@ type grant struct {
 	text     []byte // an error, or the tried commands' replies as an array
 	changes  []byte // of the tried commands, and of the keys that were due
 	values   []byte // as changes that would make them
-	// lifetimes are among the changes. They come last, since an older node neither sends nor reads them.
+	// These come last, since an older node neither sends nor reads them.
+	starts    []int // for each tried command, how many of the changes come before it
 	lifetimes command.Lifetimes
 }
 
@@ -158,7 +159,12 @@ func (g *grant) encode() []byte {
 	b := make([]byte, 0, 64+len(g.text)+len(g.changes)+len(g.values))
 	b = record.AppendNumbers(b, uint64(g.ruling), uint64(g.loan.Epoch), uint64(g.loan.Index), uint64(g.timeMs), uint64(g.full), uint64(g.room))
 	b = record.AppendNumbers(b, uint64(g.slot), uint64(g.bytes), uint64(g.recovery))
-	return g.lifetimes.Append(record.AppendElement(record.AppendElement(record.AppendElement(b, g.text), g.changes), g.values))
+	b = record.AppendElement(record.AppendElement(record.AppendElement(b, g.text), g.changes), g.values)
+	b = record.AppendNumbers(b, uint64(len(g.starts)))
+	for _, start := range g.starts {
+		b = record.AppendNumbers(b, uint64(start))
+	}
+	return g.lifetimes.Append(b)
 }
 
 func (g *grant) decode(b []byte) (ok bool) {
@@ -167,7 +173,12 @@ func (g *grant) decode(b []byte) (ok bool) {
 	g.timeMs, g.full, g.room = int64(f.Number()), admit.Shortage(f.Number()), int64(f.Number())
 	g.slot, g.bytes, g.recovery = int(f.Number()), int(f.Number()), record.BranchID(f.Number())
 	g.text, g.changes, g.values = f.Element(), f.Element(), f.Element()
-	g.lifetimes.Read(&f)
+	if len(f.Rest) > 0 {
+		for n := f.Number(); n > 0 && f.Err == nil; n-- {
+			g.starts = append(g.starts, int(f.Number()))
+		}
+		g.lifetimes.Read(&f)
+	}
 	return f.Err == nil
 }
 

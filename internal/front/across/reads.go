@@ -66,7 +66,7 @@ func (l *looking) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 	return v, true
 }
 
-func (l *looking) Run(call *command.Call, t *partition.Txn, quick bool, run func([]exec.Step) error) error {
+func (l *looking) Run(call *command.Call, t *partition.Txn, quick bool, run exec.Runner) error {
 	if t.Span(slotsOf(l.keys)); l.confirming {
 		return nil
 	}

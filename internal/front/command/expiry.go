@@ -101,9 +101,12 @@ func (e *expiryCondition) parse(c *Call, options [][]byte) bool {
 }
 
 // allows reports whether a deadline may replace the old one, which is 0 for none.
-func (e expiryCondition) allows(old, deadline int64) bool {
+func (e expiryCondition) allows(c *Call, old, deadline int64) bool {
 	if old == 0 {
 		return !e.xx && !e.gt
+	}
+	if e.gt || e.lt {
+		c.Lifetimes.compare(c.Args[1], old, deadline)
 	}
 	return !e.nx && (!e.gt || deadline > old) && (!e.lt || deadline < old)
 }
@@ -124,7 +127,7 @@ func expire(unit *timeUnit) func(*Call) {
 			return
 		}
 		v, _ := c.Tx.Peek(c.Args[1])
-		allowed := v.Exists() && only.allows(v.Deadline(), deadline)
+		allowed := v.Exists() && only.allows(c, v.Deadline(), deadline)
 		if c.Out.Flag(allowed); allowed {
 			c.expireAt(c.Args[1], deadline)
 		}

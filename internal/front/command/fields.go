@@ -92,7 +92,7 @@ func hexpire(unit *timeUnit) func(*Call) {
 			return
 		}
 		c.eachField(fields, func(ed *store.Editor, field []byte) int {
-			if !only.allows(ed.Deadline(field), deadline) {
+			if !only.allows(c, ed.Deadline(field), deadline) {
 				return fieldRefused
 			}
 			if ed.SetDeadline(field, deadline); deadline <= c.Tx.Now() {

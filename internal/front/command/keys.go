@@ -68,7 +68,7 @@ func copyKey(c *Call) {
 	case !replace && c.Tx.Get(to).Exists():
 		c.Out.Int(0)
 	default:
-		c.Lifetimes.carry(from, to)
+		c.Lifetimes.carry(c.Tx, from, to)
 		if v, n := c.Tx.Peek(from); n < v.Len() {
 			c.copyLive(v, n, from, to)
 		} else if !v.Exists() || c.copyable(v) {

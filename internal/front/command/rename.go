@@ -32,7 +32,7 @@ func renameNX(c *Call) {
 // move renames a key that exists, or returns false after writing an error.
 func (c *Call) move() bool {
 	from, to := c.Args[1], c.Args[2]
-	c.Lifetimes.carry(from, to)
+	c.Lifetimes.carry(c.Tx, from, to)
 	if c.overflows(store.Value.AboutBytes) || c.overflows(store.Value.EncodedBytes) { // the second may walk the value
 		err := c.Server.Map().Level().Require(format.Level4, "renaming so large a key")
 		switch {

@@ -95,8 +95,22 @@ func scan(c *Call) Sweeper {
 	return s
 }
 
-// AwaitsLoans is true of a partition's first page. A later loan's transaction takes effect during the scan.
-func (s *scanner) AwaitsLoans() bool { return s.cursor == 0 }
+// Awaited is only for a partition's first page. A later loan's transaction takes effect during the scan.
+func (s *scanner) Awaited(held store.Held) store.Held {
+	if s.cursor != 0 || held == nil {
+		return nil
+	}
+	wanted, bytes := store.Held{}, 0
+	for key, loan := range held {
+		if bytes += len(key); s.size(len(held), bytes) > heavySize { // too many to match under the partition's lock
+			return held
+		}
+		if s.wants([]byte(key)) && s.limits.AllowsKey([]byte(key)) {
+			wanted[key] = loan
+		}
+	}
+	return wanted
+}
 
 // Step looks at fewer keys if they are long, since it holds the partition's lock.
 func (s *scanner) Step(tx *store.Tx) {

@@ -19,9 +19,9 @@ type Sweeper interface {
 	// Next names the partition for the next Step, perhaps the same one again, or returns false when it is
 	// time to Finish. It names those of other nodes too. To skip a partition, just call Next again.
 	Next() (record.PartitionID, bool)
-	// AwaitsLoans reports whether the next Step must follow the end of the loans that are open. Their transactions may
-	// have been seen in other partitions already.
-	AwaitsLoans() bool
+	// Awaited returns the lent keys whose open loans must end before the next Step. Their transactions may have been
+	// seen in other partitions already.
+	Awaited(store.Held) store.Held
 	// Step does a bounded amount of work. It may change data only if the Spec says Write.
 	Step(tx *store.Tx)
 	// Request is the command that takes the place of a Step, if another node runs it confined to the
@@ -61,10 +61,11 @@ func (c *Call) newWalk(reach time.Duration) walk {
 }
 
 func (w *walk) Reach() time.Duration { return w.reach }
-func (w *walk) AwaitsLoans() bool    { return false }
 func (w *walk) Bytes() int           { return 0 }
 func (w *walk) Request() []string    { return nil }
 func (w *walk) Merge([]byte) bool    { return false }
+
+func (w *walk) Awaited(store.Held) store.Held { return nil }
 
 func (w *walk) Confine(p record.PartitionID) { w.at, w.left, w.confined = int(p), 1, true }
 

@@ -9,11 +9,14 @@ import (
 
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/store"
 )
 
 // Lifetimes is the deadlines, of keys or their fields, that were counted from a Tx's time.
 type Lifetimes struct {
 	byKey map[string]map[int64]bool
+	// slackMs, unless it is 0, is how much later they would have to be for a GT or LT to be judged otherwise.
+	slackMs int64
 }
 
 func (l *Lifetimes) add(key []byte, deadline int64) {
@@ -29,21 +32,40 @@ func (l *Lifetimes) add(key []byte, deadline int64) {
 	l.byKey[string(key)][deadline] = true
 }
 
-// carry follows a key's deadlines to its copy or its new name.
-func (l *Lifetimes) carry(from, to []byte) {
+// compare notes that a command went by the order of two of a key's deadlines.
+func (l *Lifetimes) compare(key []byte, a, b int64) {
 	if l == nil {
 		return
 	}
-	for deadline := range l.byKey[string(from)] {
-		l.add(to, deadline)
+	moves, first, last := l.byKey[string(key)], min(a, b), max(a, b)
+	if moves[first] && !moves[last] && (l.slackMs == 0 || last-first < l.slackMs) {
+		l.slackMs = last - first
 	}
 }
 
-// Append writes each as | key | deadline |.
+// carry follows a key's deadlines to its copy or its new name.
+func (l *Lifetimes) carry(tx *store.Tx, from, to []byte) {
+	if l == nil || l.byKey[string(from)] == nil {
+		return
+	}
+	given := l.byKey[string(from)]
+	if v, _ := tx.Peek(from); given[v.Deadline()] {
+		l.add(to, v.Deadline())
+	}
+	for _, deadline := range tx.FieldDeadlines(from).All() {
+		if given[deadline] {
+			l.add(to, deadline)
+		}
+	}
+}
+
+// Append writes the slack, and then | key | count | deadline ... | for each key.
 func (l *Lifetimes) Append(b []byte) []byte {
+	b = record.AppendNumbers(b, uint64(l.slackMs))
 	for _, key := range slices.Sorted(maps.Keys(l.byKey)) {
+		b = record.AppendNumbers(record.AppendElement(b, []byte(key)), uint64(len(l.byKey[key])))
 		for _, deadline := range slices.Sorted(maps.Keys(l.byKey[key])) {
-			b = record.AppendNumbers(record.AppendElement(b, []byte(key)), uint64(deadline))
+			b = record.AppendNumbers(b, uint64(deadline))
 		}
 	}
 	return b
@@ -51,8 +73,10 @@ func (l *Lifetimes) Append(b []byte) []byte {
 
 // Read takes all that is left of f.
 func (l *Lifetimes) Read(f *record.Fields) {
-	for len(f.Rest) > 0 && f.Err == nil {
-		l.add(f.Element(), int64(f.Number()))
+	for l.slackMs = int64(f.Number()); len(f.Rest) > 0 && f.Err == nil; {
+		for key, n := f.Element(), f.Number(); n > 0 && f.Err == nil; n-- {
+			l.add(key, int64(f.Number()))
+		}
 	}
 }
 
@@ -61,6 +85,9 @@ type Trial struct {
 	TriedMs, EffectMs int64
 	Lifetimes
 }
+
+// Outdated reports whether a command might do something else by now, and so must be tried again.
+func (t *Trial) Outdated() bool { return t.slackMs != 0 && t.EffectMs-t.TriedMs >= t.slackMs }
 
 func (t *Trial) deadline(key []byte, tried int64) int64 {
 	if t.byKey[string(key)][tried] {

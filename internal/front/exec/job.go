@@ -33,8 +33,11 @@ type Part interface {
 	// Begin is called under the partition's lock. If the job is not to run, it has ended t.
 	Begin(t *partition.Txn) (v partition.Verdict, runs bool)
 	// Run may call run, with the job's steps or what stands for them. Unless it is quick, it is on another thread.
-	Run(call *command.Call, t *partition.Txn, quick bool, run func([]Step) error) error
+	Run(call *command.Call, t *partition.Txn, quick bool, run Runner) error
 }
+
+// Runner runs steps, and returns how many changes the Tx had as each began.
+type Runner func([]Step) (starts []int, err error)
 
 // Job is what makes one log record: a command, a script or a transaction.
 type Job struct {
@@ -53,6 +56,7 @@ type Job struct {
 	Watches  []partition.Watch // until they have been checked
 	Part     Part
 	Declared map[string]bool // if it is not nil, the keys that its scripts may use, whatever their slots
+	starts   []int           // see Runner; nil unless they are wanted
 	brief    bool            // its scripts run under the partition's lock
 	dueKeys  [][]byte        // of hashes with more due fields than an earlier run had patience for
 }
@@ -199,9 +203,10 @@ func (j *Job) run(call *command.Call, t *partition.Txn, steps int) error {
 // runPart gives the part a copy of the job to hold on to, so that other jobs can stay on their callers' stacks.
 func (j *Job) runPart(call *command.Call, t *partition.Txn, steps int) error {
 	held := &Job{Exec: j.Exec, Access: j.Access, Declared: j.Declared}
-	return j.Part.Run(call, t, steps == command.QuickSteps, func(own []Step) error {
-		held.Steps = own
-		return held.runSteps(call, t, steps)
+	return j.Part.Run(call, t, steps == command.QuickSteps, func(own []Step) ([]int, error) {
+		held.Steps, held.starts = own, make([]int, 0, len(own))
+		err := held.runSteps(call, t, steps)
+		return held.starts, err
 	})
 }
 
@@ -218,6 +223,10 @@ func (j *Job) runSteps(call *command.Call, t *partition.Txn, steps int) error {
 		call.Out.Array(len(j.Steps))
 	}
 	for _, st := range j.Steps {
+		if j.starts != nil {
+			_, count := t.Tx.Changes()
+			j.starts = append(j.starts, count)
+		}
 		why := st.BadKeys
 		if j.Exec {
 			why = cmp.Or(call.Client.Readmit(st.Spec, st.Args), why)

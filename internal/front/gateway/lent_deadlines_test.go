@@ -50,3 +50,21 @@ func TestATimeOfDayIsTheSameInAPartitionWhoseTimeLags(t *testing.T) {
 	w.c.says(script("'hsetex',KEYS[3],'pxat','"+at+"','fields',1,'f',1"), ":1", "HPEXPIRETIME "+hash+" FIELDS 1 f", "*[:"+at+"]")
 	w.c.says(script("'restore',KEYS[1],0,redis.call('dump',KEYS[3]),'replace'"), "+OK", "HPEXPIRETIME a FIELDS 1 f", "*[:"+at+"]")
 }
+
+func TestConditionsOnALifetimeAreJudgedAtTheCommit(t *testing.T) {
+	w := newLoanWorld(t)
+	longer := w.beside("longer")
+	w.c.says("SET "+w.far+" 1 PX 10100", "+OK", "HSETEX "+longer+" PX 10100 FIELDS 1 f 1", ":1")
+	if got := w.exec("INCR a", "PEXPIRE "+w.far+" 10000 LT", "HPEXPIRE "+longer+" 10000 GT FIELDS 1 f"); got != "*[:1 :0 *[:1]]" {
+		t.Errorf("it got %s", got)
+	}
+}
+
+func TestLifetimesDoNotCountAgainstWhatMayTravel(t *testing.T) {
+	w := newLoanWorld(t)
+	w.c.says("SETRANGE "+w.far+" 4999999 x", ":5000000", "MULTI", "+OK", "INCR a", "+QUEUED", "GET "+w.far, "+QUEUED")
+	for i := range 980 {
+		w.c.says(fmt.Sprint("EXPIRE ", []string{"{b}", "{c}"}[i%2], strings.Repeat("k", 30_000), i, " 100"), "+QUEUED")
+	}
+	w.c.says("EXEC", "*[:1 …")
+}

@@ -36,3 +36,9 @@ func TestAFlushOfAnEmptyPartitionWaitsForALoan(t *testing.T) {
 	w.atLender().says("FLUSHALL", "+OK")
 	w.c.expect("+OK", "+QUEUED", "+QUEUED", "*[:1 :1]").says("EXISTS "+w.far, ":0")
 }
+
+func TestAScanWaitsForNoLoanOfKeysThatItDoesNotWant(t *testing.T) {
+	t.Parallel()
+	w := strandedLoan(t)
+	w.dialFrom(w.clients, w.lender.Name()+":7000").says("ONCE.READ 1 1 2 2 KEYS *free", `*[:1 +done $"*1\r\n$7\r\n{a}free\r\n"]`) // of its partition alone
+}

@@ -308,3 +308,17 @@ func TestOnlyTheValuesThatACommandJoinsTravel(t *testing.T) {
 	}
 	w.c.says("EXEC", `*[:1 :2 :12000001 :12000001 :7 +OK *[$"q" _ $"r" $"p"] :3]`)
 }
+
+func TestAPartHasItsChangesInTheOrderOfTheirCommands(t *testing.T) {
+	w := newLoanWorld(t)
+	subscriber := w.dial().says("SUBSCRIBE __keyevent@0__:set", "*…")
+	w.pass(time.Second)
+	w.c.says("MULTI", "+OK", "SADD a x", "+QUEUED")
+	for i, form := range []string{"SET %s v", "EVAL redis.call('set',KEYS[1],'v') 1 %s", "SET %s v", "SET %s v", "EVAL redis.call('set',KEYS[1],'v') 1 %s", "SET %s v"} {
+		w.c.says(fmt.Sprintf(form, w.beside(fmt.Sprint(i))), "+QUEUED")
+	}
+	w.c.says("EXEC", "*[:1…")
+	for i := range 6 {
+		subscriber.expect(fmt.Sprintf(`*[$"message" $"__keyevent@0__:set" $%q]`, w.beside(fmt.Sprint(i))))
+	}
+}

@@ -174,7 +174,7 @@ func (q *queue) send(dueBy host.Instant) (next host.Instant) {
 	}
 	for q.unsent != nil && q.resumeAt == 0 && q.flying < once.Window && q.flyingBytes < maxFlyingBytes && q.link.takesRequests() && !q.awaitsScript() {
 		r := q.unsent
-		if q.skipping && r.verb != once.Skip {
+		if q.skipping && r.verb != once.Skip || q.flying > 0 && q.isLane() {
 			break
 		}
 		if r.due > dueBy {
@@ -325,6 +325,8 @@ func (q *queue) take(a *once.Answer) {
 			q.withdraw(r)
 			r.client.answer(r, a.Bytes)
 		}
+	case a.Status == once.Gone && r.verb == once.Read:
+		q.numberCrossing(r)
 	case a.Status == once.Gone:
 		q.loseID()
 	default:

@@ -3,6 +3,7 @@ package session
 import (
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
+	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/front/sweep"
 	"example.com/baton/internal/replica/partition"
@@ -76,7 +77,11 @@ func (s *session) answerSweep(w *sweep.Sweep) {
 // sweepAgain waits out a role change, since no client tries again after UNAVAILABLE. A node that forwards a step does.
 func (s *session) sweepAgain(w *sweep.Sweep) {
 	if w.Only() || s.Request.Now.Sub(min(w.Began, s.PipelineCame())) >= partition.ParkTime {
-		s.decline(&s.Out, exec.Refusal{Text: exec.ErrChanging}.Unavailable())
+		why := exec.ErrChanging
+		if s.Op.LoanWait.Waiting() {
+			why = once.OnLoan
+		}
+		s.decline(&s.Out, exec.Refusal{Text: why}.Unavailable())
 		return
 	}
 	due := s.Request.Now.Add(lookAgainTime)

@@ -1,6 +1,7 @@
 package sweep
 
 import (
+	"cmp"
 	"errors"
 
 	"example.com/baton/internal/front/command"
@@ -9,6 +10,7 @@ import (
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/replica/admit"
+	"example.com/baton/internal/replica/ledger"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
@@ -170,7 +172,10 @@ func (w *Sweep) step(t *partition.Txn, r *partition.Request) partition.Verdict {
 		w.next()
 		return partition.Verdict{}
 	}
-	if w.AwaitsLoans() && t.AwaitLoans(&w.horizon) {
+	if loan := w.Awaited(t.Tx.Held).Newest(cmp.Or(w.horizon, ^record.Index(0))); loan != 0 {
+		w.horizon, *r.LoanWait = loan, ledger.Wait{} // it need not insist, since later loans are not in its way
+		r.LoanWait.Meet(loan)
+		t.Abort(false)
 		return w.step(t, r)
 	}
 	w.Step(t.Tx)

@@ -3,7 +3,6 @@ package partition
 // This file joins a copy to its ledger, for transactions across partitions. Package across has the protocol.
 
 import (
-	"cmp"
 	"errors"
 	"strconv"
 	"time"
@@ -44,19 +43,6 @@ func (l *lead) outwaitLoan(r *Request) Verdict {
 		return Verdict{Outcome: Wait, Until: host.Never}
 	}
 	return Verdict{}
-}
-
-// AwaitLoans is for a job that must follow the loans that were open when it first began, of which it keeps the newest in
-// horizon. If any is left, it ends t and reports true. Begin the job again, as after ErrOnLoan.
-func (t *Txn) AwaitLoans(horizon *record.Index) bool {
-	loan := t.Tx.Held.Newest(cmp.Or(*horizon, ^record.Index(0)))
-	if loan == 0 {
-		return false
-	}
-	*horizon, *t.loanWait = loan, ledger.Wait{} // it need not insist, since later loans are not in its way
-	t.loanWait.Meet(loan)
-	t.Abort(false)
-	return true
 }
 
 // loanError says why a job that has run may neither commit nor answer. A sweep that only reads is not of one moment anyway.

@@ -36,6 +36,16 @@ var _ = area([]bug{
 		family: "transactions", symptom: "P10|P6|P5|P8", odds: unseen,
 		edits: []edit{{"storage/store/loans.go", "tx.met = tx.Held.Newest(^record.Index(0))", ""}},
 	},
+	// A read across partitions confirms that its lenders' keys have not changed.
+	{
+		name: "read-is-not-confirmed", test: "front/gateway.TestRandomHistoriesOfTransactionsWithSweepsFlushesAndShortLives", odds: unseen,
+		edits: []edit{{"front/across/reads.go", "l.grant.ruling = changed", ""}},
+	},
+	// A scan waits for the loans that are open at its start.
+	{
+		name: "scan-passes-a-loan", test: "front/gateway.TestRandomHistoriesOfTransactionsWithSweepsFlushesAndShortLives", odds: unseen,
+		edits: []edit{{"front/command/scan.go", "if s.cursor != 0 || held == nil {", "if true {"}},
+	},
 	// A loan is void only if its home has no debt for it.
 	{
 		name:   "committed-loan-is-void",
