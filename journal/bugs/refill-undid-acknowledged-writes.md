@@ -14,4 +14,4 @@ A wrong guess: that `applied` equals the log's end whenever a command runs. Cons
 
 **Tests.** `TestARefillInALateEpochUndoesNoWrite`, `TestASpareHealsAnActiveThatHasNoSnapshotToSend`.
 
-**Cost.** A refill that begins while the epoch is late and has unsaved writes takes the snapshot file and the log, which is slower than memory.
+**Cost.** At first a refill in a late epoch took the snapshot file and the log, which [was a bug too](refill-replayed-the-whole-log.md).

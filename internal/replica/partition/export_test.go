@@ -130,3 +130,10 @@ func (c *Copy) PlantKey(key string) {
 	tx.SetString([]byte(key), []byte("v"), 0)
 	tx.Commit(c.applied)
 }
+
+// Value returns a string as the copy's keys have it, saved or not.
+func (c *Copy) Value(key []byte) string {
+	tx := c.data.Begin(0, nil)
+	defer tx.Abort()
+	return string(tx.Get(key).Bytes())
+}

@@ -60,24 +60,15 @@ func (c *Copy) StartFresh(epoch record.Epoch) *Fresh {
 		ticket.unlock(false)
 		return nil
 	}
-	f := &Fresh{Snapshotting: c.startSnapshot(ticket)}
+	f := &Fresh{Snapshotting: c.startSnapshotAt(ticket, c.log.Saved)}
 	f.revocable = true
 	ticket.unlock(false)
-	c.lock()
-	saved := c.await(ParkTime, func() bool { return f.spoiled || c.log.Saved >= f.base.Index }) && !f.spoiled
-	c.unlock()
-	if !saved {
-		f.Close()
-		return nil
-	}
 	return f
 }
 
-// mayStartFresh refuses keys that have unsaved changes if only this refill can get those saved.
 func (c *Copy) mayStartFresh(epoch record.Epoch) bool {
 	l := c.leads(epoch)
-	return l != nil && !c.unfit() && l.full == admit.None && c.upkeep.snapshotting == nil &&
-		(c.applied <= c.log.Saved || l.phase == resuming || c.serving())
+	return l != nil && !c.unfit() && l.full == admit.None && c.upkeep.snapshotting == nil
 }
 
 // Next returns some changes, valid until the next call, or io.EOF.

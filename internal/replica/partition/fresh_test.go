@@ -1,6 +1,7 @@
 package partition_test
 
 import (
+	"strconv"
 	"testing"
 
 	"example.com/baton/internal/cluster/partmap"
@@ -64,4 +65,25 @@ func TestASpareHealsAnActiveThatHasNoSnapshotToSend(t *testing.T) {
 	k, a, _, spare, _ := startLateEpoch(t, (*node).hangUp)
 	k.settle(a, spare)
 	a.wantProposal(spare)
+}
+
+// Otherwise the spare would replay the whole log, with keys that are long deleted, or fail at a damaged file.
+func TestAnActiveThatCannotSaveItsTailGivesSnapshotsWithoutIt(t *testing.T) {
+	for _, longBytes := range []int{200, 1} {
+		k, a, _, spare, write := startLateEpoch(t, (*node).hangUp)
+		a.SetLongBytes(longBytes)
+		fresh := a.StartFresh(a.Seal())
+		want(k, "whether it gives one from memory", fresh != nil, true)
+		want(k, "its last record", fresh.Base().Index, a.Marks().Saved)
+		fresh.Close()
+		want(k, "one for its file", a.keeper.Snapshot(a.Copy), nil)
+
+		k.settle(a, spare)
+		want(k, "whether the spare was refilled", spare.refill, true)
+		want(k, "its keys before the write is saved", spare.Value(key), strconv.Itoa(write.value-1))
+		want(k, "the active's", a.Value(key), strconv.Itoa(write.value))
+		k.epoch(partmap.Failover, set(spare, a))
+		k.settle(a, spare)
+		want(k, "a read on the spare", spare.read().value, write.value)
+	}
 }

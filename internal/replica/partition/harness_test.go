@@ -353,13 +353,21 @@ func (n *node) fill() {
 }
 
 func (n *node) fetchSnapshot(f *partition.Intake, source *node) *keeper.Installer {
+	if fresh := source.StartFresh(f.Epoch()); fresh != nil {
+		defer fresh.Close()
+		return n.install(f.NewRefill(*fresh.Base()), fresh.Next)
+	}
 	s, err := source.OpenSnapshot(source.disk(), f.Epoch())
 	if err != nil {
 		return nil
 	}
 	defer s.Close()
-	in := n.keeper.Install(f.NewRefill(s.Base))
-	for block, err := s.Next(); !errors.Is(err, io.EOF); block, err = s.Next() {
+	return n.install(f.NewRefill(s.Base), s.Next)
+}
+
+func (n *node) install(swap *partition.Swap, next func() ([]byte, error)) *keeper.Installer {
+	in := n.keeper.Install(swap)
+	for block, err := next(); !errors.Is(err, io.EOF); block, err = next() {
 		want(n.cluster, "copying a snapshot", errors.Join(err, in.Add(block)), nil)
 	}
 	return in

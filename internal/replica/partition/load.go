@@ -147,7 +147,7 @@ func (c *Copy) Salvage() {
 	defer c.finishLoading()
 	c.cut(c.log.Saved)
 	c.files.Damaged = true
-	base, keys := c.currentBase(), c.keys()
+	base, keys := c.baseAt(c.applied), c.keys()
 	base.Generation, c.data = base.Generation+1, nil
 	c.replace(&base, keys)
 }

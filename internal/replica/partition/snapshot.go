@@ -51,7 +51,7 @@ func earlierMs(aMs, bMs int64) int64 { return min(cmp.Or(aMs, bMs), cmp.Or(bMs, 
 func (c *Copy) SnapshotIsCurrent() bool {
 	c.lock()
 	defer c.unlock()
-	return c.files.Base.Index >= max(c.applied, c.log.Saved)
+	return c.files.Base.Index >= c.snapshotPoint()
 }
 
 // Distrusted reports whether the copy's files say that it is damaged, so that a recovery would not trust it.
@@ -90,31 +90,45 @@ func (c *Copy) StartSnapshot() (*Snapshotting, error) {
 	if !ticket.lockWhen(func() bool { c.apply(); return c.maySnapshot() }) {
 		return nil, ErrBusy
 	}
-	defer ticket.unlock(false)
-	if c.unfit() || c.applied > c.log.Saved && !c.serving() {
-		return nil, ErrSpoiled // its keys may be wrong, or its tail never be saved
+	if c.unfit() {
+		ticket.unlock(false)
+		return nil, ErrSpoiled
 	}
-	s := c.startSnapshot(ticket)
-	changed, mayBeLayer := c.data.TakeChanged(), c.files.StartSnapshot()
+	changed, mayBeLayer := c.keys().TakeChanged(), c.files.StartSnapshot() // first, so that the next layer has what this leaves out
+	s := c.startSnapshotAt(ticket, c.snapshotPoint())
 	if mayBeLayer {
 		s.changed = changed
 	}
+	ticket.unlock(false)
 	return s, nil
 }
 
+// snapshotPoint is the last record that a snapshot for the file would hold. It leaves out a tail that may never be saved.
+func (c *Copy) snapshotPoint() record.Index {
+	if c.serving() {
+		return max(c.applied, c.log.Saved)
+	}
+	return c.log.Saved
+}
+
 func (c *Copy) startSnapshot(ticket *Ticket) *Snapshotting {
+	return c.startSnapshotAt(ticket, c.applied)
+}
+
+// startSnapshotAt may let go of the lock, as withKeysAt does.
+func (c *Copy) startSnapshotAt(ticket *Ticket, at record.Index) *Snapshotting {
 	c.revokeFresh()
-	s := &Snapshotting{copy: c, ticket: ticket, base: c.currentBase(), keys: c.keys().Snapshot(), replayBytes: c.files.ReplayBytes}
-	s.fileBytes = c.data.SnapshotBytes()
+	s := &Snapshotting{copy: c, ticket: ticket, base: c.baseAt(at), replayBytes: c.files.ReplayBytes}
 	c.upkeep.snapshotting = s
+	c.withKeysAt(at, func(keys *store.Store) { s.keys, s.fileBytes = keys.Snapshot(), keys.SnapshotBytes() })
 	return s
 }
 
-func (c *Copy) currentBase() history.Base {
+func (c *Copy) baseAt(i record.Index) history.Base {
 	b := history.Base{Generation: c.files.Base.Generation, Damaged: c.files.Damaged}
-	b.Point, b.TimeMs = c.log.At(c.applied)
+	b.Point, b.TimeMs = c.log.At(i)
 	c.storeIn(&b)
-	b.Branches = slices.Clone(c.log.Branches[:c.log.Branches.Find(c.applied)+1])
+	b.Branches = slices.Clone(c.log.Branches[:c.log.Branches.Find(i)+1])
 	return b
 }
 
