@@ -174,6 +174,9 @@ func TestRolePolicy(t *testing.T) {
 		o.restart(c)
 		o.run(100 * time.Millisecond)
 	}
+	twoSlow := func(o *board) {
+		o.reports[a].Slow = []Laggard{{Member: o.member(b), Cause: admin.SlowDisk}, {Member: o.member(c), Cause: admin.SlowDisk}}
+	}
 	checkRows(t, []row{
 		{"nothing happens", func(o *board) { o.run(time.Minute) }, "abc: created"},
 		{"the active dies", func(o *board) { o.kill(a) }, "bc: failover"},
@@ -196,6 +199,14 @@ func TestRolePolicy(t *testing.T) {
 			o.reports[a].Stalls = []partmap.Stall{{Epoch: 1, Node: a}}
 		}, "bc: failover"},
 		{"a replica is slow", func(o *board) { o.reports[a].Slow = []Laggard{{Member: o.member(c), Cause: admin.SlowDisk}} }, "ab: shrink"},
+		{"two slow replicas of five nodes pass for an overload", twoSlow, "abc: created"},
+		{"unless they hang", func(o *board) {
+			twoSlow(o)
+			for _, id := range []partmap.NodeID{b, c} {
+				o.reports[a].Stalls = []partmap.Stall{{Epoch: o.m.Entries[0].Epoch, Node: id}}
+				o.run(100 * time.Millisecond)
+			}
+		}, "ac +b +d: fill"},
 		{"a stall of an earlier epoch", func(o *board) {
 			withoutC(o)
 			o.reports[a].Stalls = []partmap.Stall{{Epoch: 1, Node: a}}

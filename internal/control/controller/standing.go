@@ -32,6 +32,7 @@ type standing struct {
 	slowSince        host.Instant   // 0 unless the map says that it is slow
 	flapsSince       host.Instant   // when it began to fail again and again; 0 once it has stayed up
 	backAt           host.Instant   // when it was last taken back
+	hung             bool           // its disk is slow, and has stalled a partition since it became so
 	resignedAt       host.Instant   // when the controller last tried to resign for being slow
 }
 
@@ -67,7 +68,7 @@ func (d *draft) takeBack(s *nodeState, restarted bool) {
 // findSlow decides which nodes are slow. One peer's report is enough against a node's disk or processor, since it rests
 // on the node's own measurements too. Against its network two are needed, since a slow link has two ends. If many nodes
 // seem slow, the whole cluster is overloaded and moving roles would add to that, so none counts as slow.
-// One zone of three or more may be, even if it holds over a third of the nodes.
+// One zone of three or more may be, even if it holds over a third of the nodes. So may any minority whose disks hang.
 func (d *draft) findSlow() {
 	witnesses := map[partmap.NodeID]int{}
 	for _, n := range d.m.Nodes {
@@ -85,13 +86,33 @@ func (d *draft) findSlow() {
 			}
 		}
 	}
+	fewHang := 2*d.findHung() < len(d.m.Nodes)
 	if slow > d.mostSlow() && !d.oneZoneIsSlow() {
 		for id := range witnesses {
-			d.state(id).slow = admin.KeepsUp
+			if s := d.state(id); !s.hung || !fewHang {
+				s.slow = admin.KeepsUp
+			}
 		}
 	}
 	d.findStarved()
 	d.resignIfSlow()
+}
+
+// findHung marks and counts the nodes whose slow disks have stalled a partition.
+func (d *draft) findHung() (count int) {
+	stalled := map[partmap.NodeID]bool{}
+	for _, n := range d.m.Nodes {
+		for _, s := range cmp.Or(d.reportOf(n.ID), &Report{}).Stalls {
+			stalled[s.Node] = true
+		}
+	}
+	for _, n := range d.m.Nodes {
+		s := d.state(n.ID)
+		if s.hung = s.slow == admin.SlowDisk && (s.hung || stalled[n.ID]); s.hung {
+			count++
+		}
+	}
+	return count
 }
 
 func (d *draft) mostSlow() int { return max(1, len(d.m.Nodes)/3) }
