@@ -110,9 +110,6 @@ func (d *driver) decide(now host.Instant) host.Instant {
 	if !d.leads() {
 		return host.Never
 	}
-	if self := d.view().Node(d.self); self != nil && self.Stopping {
-		d.resign()
-	}
 	d.controller.Inquire(d.view(), now)
 	if !d.group.Idle() {
 		return host.Never
@@ -122,6 +119,9 @@ func (d *driver) decide(now host.Instant) host.Instant {
 	}
 	command, again := d.controller.Decide(d.view(), now)
 	if command == nil {
+		if self := d.view().Node(d.self); self != nil && self.Stopping { // only now, since it can propose nothing meanwhile
+			d.resign()
+		}
 		return again
 	}
 	if d.group.Propose(command) != nil {

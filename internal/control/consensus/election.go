@@ -37,6 +37,9 @@ type election struct {
 	unhurriedAt host.Instant // when the disk last had nothing to write
 	tickAt      host.Instant
 
+	successor  partmap.NodeID // the last that this node asked to take over
+	resignedAt host.Instant
+
 	// early is the last pre-vote that came while this node had a leader. The library ignores those.
 	early   *pb.Message
 	earlyAt host.Instant
@@ -90,18 +93,33 @@ func (g *Group) LostContact(id partmap.NodeID) {
 	}
 }
 
-// Resign asks another voter to take over.
+// Resign asks another voter to take over. They are asked in turn, since the last may have failed.
 func (g *Group) Resign(fit func(partmap.NodeID) bool) {
 	if _, ok := g.Leading(); !ok || g.raft.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
-	progress := g.raft.Status().Progress
-	for _, id := range g.current.Voters() {
+	progress, voters := g.raft.Status().Progress, g.current.Voters()
+	next := slices.Index(voters, g.successor) + 1
+	for _, id := range slices.Concat(voters[next:], voters[:next]) {
 		if p := progress[uint64(id)]; id != g.Self.Node && p.Match == g.last().Index && fit(id) {
 			g.raft.TransferLeader(uint64(id))
+			g.successor, g.resignedAt = id, g.Host.Now()
+			g.Wake.Post()
 			return
 		}
 	}
+}
+
+// awaitSuccessor gives up on one that is overdue, since the library takes no proposal meanwhile. It returns when to look again.
+func (g *Group) awaitSuccessor(now host.Instant) host.Instant {
+	if g.raft.BasicStatus().LeadTransferee == raft.None {
+		return host.Never
+	}
+	if due := g.resignedAt.Add(2*g.timeout() + 2*g.slowness(now)); now < due {
+		return due
+	}
+	g.raft.TransferLeader(uint64(g.Self.Node))
+	return host.Never
 }
 
 // turn is how long this node lets the voters before it try. They count round from the last leader. Those that share
@@ -153,7 +171,7 @@ func (g *Group) runElection(now host.Instant) host.Instant {
 			g.tickAt = now.Add((g.patience() + g.slowness(now)) / ticksPerTimeout)
 		}
 		g.leader, g.vacantAt, g.attempts = g.Self.Node, 0, 0
-		return g.tickAt
+		return min(g.tickAt, g.awaitSuccessor(now))
 	}
 	if g.Leader() != 0 {
 		if until := g.heardAt.Add(g.allowedSilence() + 2*g.slowness(now)); now < until && g.heardAt != 0 {

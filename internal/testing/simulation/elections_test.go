@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/cluster/partmap"
 )
 
 // One of three voters is silent, and another has restarted. Status must say why there is no controller, and
@@ -61,5 +63,21 @@ func TestANodeThatIsRemovedWhileItsFolderIsEmptyJoinsAsANewOne(t *testing.T) {
 		c.expect(c.await("the join", roleLimit, func() bool { return c.latest.Node(5) != nil }))
 		kill(c, emptied)
 		c.expectAt(emptied)
+	})
+}
+
+// Raft takes no proposal while it hands over, and a frozen successor never answers.
+func TestAStoppingControllerFailsItsFrozenSuccessorOver(t *testing.T) {
+	underLoad(t, nodes(7), func(c *cluster, _ func(time.Duration)) {
+		controller := c.named(c.status(c.servers[0]).Controller)
+		voters := slices.DeleteFunc(c.latest.Voters(), func(id partmap.NodeID) bool { return id == controller.id })
+		successor := c.serverOf(voters[0])
+		for _, id := range voters[1:] { // so that the successor is among the first to have the whole log
+			c.serverOf(id).Disk().SyncLatency = successor.Disk().SyncLatency + 10*ms
+		}
+		stop(c, controller)
+		c.expect(c.await("the stop to begin", time.Second, func() bool { return controller.view().Node(controller.id).Stopping }))
+		defer pausedUntilLater(successor)()
+		c.expect(c.await("the failover", 2*time.Second, func() bool { return c.latest.Node(successor.id).Down }))
 	})
 }

@@ -1,0 +1,11 @@
+# A stopping controller failed nobody over
+
+**Found by** an independent tester of the control plane (a model). The controller got `SIGTERM`, the voter that it picked to follow it froze, and that node's partitions were out for 10 s.
+
+**Cause.** Raft takes no proposal while it hands over. The controller resigned again before each proposal, and always to the same voter, which only a proposal could mark as down.
+
+**Fix.** It resigns only when it has nothing to propose. Any controller that resigns gives a successor two timeouts, and then asks the next voter.
+
+**Test.** `TestAStoppingControllerFailsItsFrozenSuccessorOver`.
+
+**Cost.** None measured.
