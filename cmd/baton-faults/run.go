@@ -82,7 +82,7 @@ The seed repeats the faults, but not the timing of the cluster or the load.`,
 	flags.StringVar(&options.Cluster.Tags, "tags", "", "build it with these tags")
 	flags.StringVar(&options.Mixed, "mixed", "", "an earlier `release`, such as v0.4.0: each node and gateway changes between it and this one whenever it starts")
 	flags.Uint64Var(&options.Seed, "seed", 0, "chooses the faults (default: a random one)")
-	flags.StringSliceVar(&kinds, "faults", convert[string](faults.Kinds()), "kinds of fault to apply")
+	flags.StringSliceVar(&kinds, "faults", convert[string](faults.Kinds()), fmt.Sprintf("kinds of fault to apply; with any of %v, it builds a program that has them planted", faults.PlantedKinds()))
 	flags.DurationVar(&options.Patience, "patience", time.Minute, "how long a healed cluster may take to be healthy")
 	flags.BoolVar(&keep, "keep", false, "keep the folder even if the run passes")
 	return cmd

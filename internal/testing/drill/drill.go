@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -58,9 +57,8 @@ func Run(ctx context.Context, o Options, script Script) (err error) {
 		}
 		defer os.RemoveAll(dir)
 		o.Binary = filepath.Join(dir, "baton")
-		plant := exec.CommandContext(ctx, "go", "run", "example.com/baton/internal/testing/planted", "--build", o.Binary, "hang", "wrong-clock")
-		if out, err := plant.CombinedOutput(); err != nil {
-			return fmt.Errorf("build with planted faults: %w\n%s", err, out)
+		if err := testcluster.BuildPlanted(ctx, o.Binary, "hang", "wrong-clock"); err != nil {
+			return err
 		}
 	}
 	o.WatchTrims = true

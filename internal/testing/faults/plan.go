@@ -25,9 +25,14 @@ const (
 	Wipe      Kind = "wipe"
 	OldDisk   Kind = "old-disk"
 	Corrupt   Kind = "corrupt"
+	StallDisk Kind = "stall-disk"
+	SlowEpoch Kind = "slow-epoch" // a node is drained while all syncs are slow
 )
 
-// Kinds lists them all.
+// PlantedKinds lists those that need a program with planted faults.
+func PlantedKinds() []Kind { return []Kind{StallDisk, SlowEpoch} }
+
+// Kinds lists the others.
 func Kinds() []Kind {
 	return []Kind{Kill, Terminate, Freeze, Isolate, Cut, Split, Move, Drain, Rebalance, KillAll, Wipe, OldDisk, Corrupt}
 }
@@ -60,8 +65,8 @@ type planner struct {
 
 func newPlanner(seed uint64, kinds []Kind, nodes int) (*planner, error) {
 	for _, kind := range kinds {
-		if !slices.Contains(Kinds(), kind) {
-			return nil, fmt.Errorf("there is no fault %q: choose from %v", kind, Kinds())
+		if all := append(Kinds(), PlantedKinds()...); !slices.Contains(all, kind) {
+			return nil, fmt.Errorf("there is no fault %q: choose from %v", kind, all)
 		}
 	}
 	if len(kinds) == 0 || nodes < 3 {

@@ -75,6 +75,9 @@ func Run(ctx context.Context, options Options) (_ []check.Event, err error) {
 	}
 	r := &run{Options: options, record: NewRecorder("run", 0)}
 	r.Cluster.Wired, r.Cluster.WatchTrims = true, true
+	if err := r.plant(ctx); err != nil {
+		return nil, err
+	}
 	if r.Mixed != "" {
 		if err := r.mix(); err != nil {
 			return nil, err

@@ -27,6 +27,10 @@ func (r *run) strike(ctx context.Context, f fault) error {
 		return nil
 	case Isolate, Cut, Split:
 		return r.cut(ctx, f, random)
+	case StallDisk:
+		return r.withSlowDisks(f, f.nodes[:1], f.lasts, func() error { sleep(ctx, f.lasts); return nil })
+	case SlowEpoch:
+		return r.slowEpoch(ctx, f, random)
 	case Move:
 		for range 4 {
 			partitions := r.Workload.Partitions(r.Cluster.Partitions)

@@ -32,6 +32,17 @@ var _ = area([]bug{
 		edits:   []edit{{"storage/journal/journal.go", "file.Sync(); err != nil {\n\t\treturn err", "error(nil); err != nil {\n\t\treturn err"}},
 	},
 	{
+		name: "refill-undoes-the-tail", test: "replica/partition.TestARefillInALateEpochUndoesNoWrite",
+		family: "refills", symptom: "a command ran on keys at record",
+		edits: []edit{{"replica/partition/fresh.go", "func() bool { c.apply(); return true }", `func() bool {
+			if c.lead != nil && c.lead.phase == opening && c.applied > c.log.Saved && c.upkeep.snapshotting == nil {
+				c.applied, c.undo = c.log.Saved, true
+			}
+			c.apply()
+			return true
+		}`}},
+	},
+	{
 		name: "trims-without-a-snapshot", test: "replica/keeper.TestRepeatedCrashesLoseNothingAcknowledged",
 		symptom: "no progress|P5 progress",
 		edits:   []edit{{"replica/partition/holds.go", "hold |= NeedSnapshot", ""}},

@@ -11,6 +11,16 @@ var faults = []bug{
 		prepend("platform/system/system.go", "func (*Host) Wall() time.Time {", "if d := plantedSkew(); d != 0 { return time.Now().Round(0).Add(d) }"),
 		{file: "platform/system/plant.go", new: clockPlant},
 	}},
+	{name: "slow-disk", edits: []edit{
+		prepend("platform/system/disk.go", "func (f *file) Sync() error {", "plantedSlowness()\n"),
+		{file: "platform/system/plant_disk.go", new: diskPlant},
+	}},
+	// These two are always at work. Small records take the paths of large ones, and refills come from memory. They
+	// begin as late as if they had queued behind large ones.
+	{name: "late-refills", edits: []edit{
+		prepend("replica/replication/filler.go", "func (f *filler) bringLevel(j job) error {", "f.host.Sleep(time.Duration(f.host.Random()%600) * time.Millisecond)"),
+	}},
+	{name: "low-thresholds", edits: []edit{{"node/member.go", "LongBytes: cfg.LongBytes", "LongBytes: 512"}}},
 }
 
 // prepend starts a function with a statement.
@@ -56,5 +66,29 @@ func plantedSkew() time.Duration {
 	text, _ := os.Readlink(os.Args[slices.Index(os.Args, "--dir")+1] + ".skew")
 	d, _ := time.ParseDuration(text)
 	return d
+}
+`
+
+// diskPlant makes each sync wait for as long as any link beside the node's folder says, or until that is removed.
+const diskPlant = `package system
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+func plantedSlowness() {
+	for began := time.Now(); ; time.Sleep(time.Millisecond) {
+		links, _ := filepath.Glob(os.Args[slices.Index(os.Args, "--dir")+1] + ".slow-*")
+		if !slices.ContainsFunc(links, func(link string) bool {
+			text, _ := os.Readlink(link)
+			d, _ := time.ParseDuration(text)
+			return time.Since(began) < d
+		}) {
+			return
+		}
+	}
 }
 `

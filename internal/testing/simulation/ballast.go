@@ -31,25 +31,30 @@ func (c *cluster) writeBallast(p *simhost.Process) {
 				args[1] = fmt.Sprintf("%s{ballast%d}", pick(c.run, "string", "SADD", "RPUSH"), tag)
 			}
 		}
-		active := c.latest.Entries[c.latest.PartitionOf(resp.Slot([]byte(args[1])))].Active.Node
-		if c.latest.Node(active) == nil {
-			continue
-		}
-		conn, err := p.Dial(c.latest.Node(active).Addr, time.Second)
-		if err != nil {
-			continue
-		}
-		var request resp.Writer
-		request.Array(len(args))
-		for _, arg := range args {
-			request.BulkString(arg)
-		}
-		conn.SetTimeout(time.Second / 4)
-		if _, err := conn.Write(request.Buf); err == nil {
-			if _, err := io.ReadFull(conn, make([]byte, 1)); err == nil {
-				c.counts["ballast writes"]++
-			}
-		}
-		_ = conn.Close()
+		c.sendBallast(p, args...)
 	}
+}
+
+// sendBallast sends a command to its key's active, on a connection of its own, and waits briefly for the reply.
+func (c *cluster) sendBallast(p *simhost.Process, args ...string) {
+	active := c.latest.Entries[c.latest.PartitionOf(resp.Slot([]byte(args[1])))].Active.Node
+	if c.latest.Node(active) == nil {
+		return
+	}
+	conn, err := p.Dial(c.latest.Node(active).Addr, time.Second)
+	if err != nil {
+		return
+	}
+	var request resp.Writer
+	request.Array(len(args))
+	for _, arg := range args {
+		request.BulkString(arg)
+	}
+	conn.SetTimeout(time.Second / 4)
+	if _, err := conn.Write(request.Buf); err == nil {
+		if _, err := io.ReadFull(conn, make([]byte, 1)); err == nil {
+			c.counts["ballast writes"]++
+		}
+	}
+	_ = conn.Close()
 }

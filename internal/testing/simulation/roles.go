@@ -46,6 +46,9 @@ func (c *cluster) heard(s *server, l logLine) {
 	if what, ok := countedLines[l.message]; ok {
 		c.counts[what]++
 	}
+	if l.message == "took a snapshot" && l.value("layer").Bool() {
+		c.counts["layers"]++
+	}
 	switch l.message {
 	case "won an election", "this node is the controller":
 		if !c.inDoubt(l) {

@@ -50,7 +50,7 @@ func TestSample(t *testing.T) {
 		{Queues, 8, []string{"transactions across slots", "epochs: failover", "epochs: handover", "refills", "streams from a snapshot"}},
 		{Messages, 12, []string{"messages heard", "fault: gateway cut off", "epochs: handover", "epochs: recovery"}},
 		{Leases, 12, []string{"fault: isolation", "fault: pause", "epochs: failover", "calls refused"}},
-		{Refills, 8, []string{"fault: stalled disk", "fault: slow disk", "refills"}},
+		{Refills, 24, []string{"fault: stalled disk", "fault: slow disk", "fault: slow epoch", "refills from memory"}},
 		{Recovery, 32, []string{
 			"lines of maps", "operation: forced vote", "epochs: forced-recovery", "fault: old disk", "fault: empty disk", "fault: Raft file lost", "returns of missing nodes",
 			"fault: a set is cut off", "orphans found",
