@@ -207,6 +207,11 @@ func TestRolePolicy(t *testing.T) {
 				o.run(100 * time.Millisecond)
 			}
 		}, "ac +b +d: fill"},
+		{"a partition that one of them stalls does not count on filling the other", func(o *board) {
+			withoutC(o)
+			twoSlow(o)
+			o.reports[a].Stalls = []partmap.Stall{{Epoch: o.m.Entries[0].Epoch, Node: b}}
+		}, "ab +c +d: fill"},
 		{"a stall of an earlier epoch", func(o *board) {
 			withoutC(o)
 			o.reports[a].Stalls = []partmap.Stall{{Epoch: 1, Node: a}}

@@ -185,11 +185,13 @@ func (d *draft) planIsMet(p record.PartitionID, e *partmap.Entry, fit []partmap.
 
 // pending returns the copies to fill: the planned ones that are not members. It adds spares if those are too few to
 // bring the partition back to its least number of copies, or if a planned node has long been slow or cut off. A node that
-// is kept out is filled if the partition is short, but is not counted on, since its disk may hang.
+// is kept out or seems slow is filled if the partition is short, but is not counted on, since its disk may hang.
 func (d *draft) pending(p record.PartitionID, e, next *partmap.Entry, fit int) (pending []partmap.NodeID) {
 	short := d.m.MinCopies - fit
 	letIn := func(id partmap.NodeID) bool { return d.now >= d.state(id).keptOut.until }
-	reliable := func(id partmap.NodeID) bool { return letIn(id) && !d.longFlapping(d.state(id)) }
+	reliable := func(id partmap.NodeID) bool {
+		return letIn(id) && !d.state(id).seemsSlow && !d.longFlapping(d.state(id))
+	}
 	available := func(id partmap.NodeID) bool {
 		n := d.m.Node(id)
 		return n != nil && !n.Down && !n.Stopping && !slices.Contains(next.Set, partmap.Member{Node: id, Boot: n.Boot}) &&

@@ -32,6 +32,7 @@ type standing struct {
 	slowSince        host.Instant   // 0 unless the map says that it is slow
 	flapsSince       host.Instant   // when it began to fail again and again; 0 once it has stayed up
 	backAt           host.Instant   // when it was last taken back
+	seemsSlow        bool           // even if that is put down to an overload
 	hung             bool           // its disk is slow, and has stalled a partition since it became so
 	resignedAt       host.Instant   // when the controller last tried to resign for being slow
 }
@@ -72,7 +73,8 @@ func (d *draft) takeBack(s *nodeState, restarted bool) {
 func (d *draft) findSlow() {
 	witnesses := map[partmap.NodeID]int{}
 	for _, n := range d.m.Nodes {
-		d.state(n.ID).slow = admin.KeepsUp
+		s := d.state(n.ID)
+		s.slow, s.seemsSlow = admin.KeepsUp, false
 	}
 	slow := 0
 	for _, n := range d.m.Nodes {
@@ -82,7 +84,7 @@ func (d *draft) findSlow() {
 			}
 			witnesses[l.Node]++
 			if s := d.state(l.Node); s.slow == admin.KeepsUp && (l.Cause != admin.SlowNetwork || witnesses[l.Node] > 1) {
-				s.slow, slow = l.Cause, slow+1
+				s.slow, s.seemsSlow, slow = l.Cause, true, slow+1
 			}
 		}
 	}
