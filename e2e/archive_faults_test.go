@@ -147,3 +147,27 @@ func TestARestoreOutlastsItsMoment(t *testing.T) {
 		})
 	}
 }
+
+func TestADatabaseThatARecoveryGaveUpIsAGapInItsArchive(t *testing.T) {
+	d, dest := newDepot(t, testcluster.Options{Nodes: 3, Copies: 1, MinCopies: 1, Partitions: 1}), t.TempDir()
+	d.must(gatewayApp(t, d.Cluster, 1).Set(d.ctx, "given up", 1, 0).Err())
+	d.cli("move", "0", d.Node(0).Name)
+	d.cli("move", "1", d.Node(2).Name)
+	a := d.archive(dest)
+	d.awaitMark()
+	testcluster.KillAtOnce(d.Nodes()...)
+	for _, n := range d.Nodes()[:2] {
+		d.must(os.Remove(n.Dir + "/raft"))
+	}
+	d.must(d.Node(2).Wipe())
+	eachNode(d.Nodes(), func(n *testcluster.Node) { d.must(n.Restart(d.ctx)) })
+	d.cli("recover", "--yes", "--accept-torn", "--addr", d.Node(0).Addr)
+	a.await("a recovery has given up the database")
+	d.awaitMark()
+	d.must(gatewayApp(t, d.Cluster, 1).Set(d.ctx, "new", 1, 0).Err())
+	d.awaitMark()
+	r := d.wantRestored(nil, dest)
+	if keys := gatewayApp(t, r.Cluster, 1).Keys(r.ctx, "*").Val(); fmt.Sprint(keys) != "[new]" {
+		t.Errorf("the database was restored with %q", keys)
+	}
+}

@@ -34,6 +34,7 @@ type Backup struct {
 type state struct {
 	base    history.Base
 	changes *overlay // nil if no record follows the snapshot
+	anew    bool     // the changes go back to the log's start, and any snapshot may be of a database that was given up
 }
 
 // Open reads all that is needed to restore dest. That is a backup, or an archive as of a moment or else its newest
@@ -189,6 +190,9 @@ func (b *Backup) apply(pieces []piece) (err error) {
 		if s == nil { // a database that a recovery has given up
 			continue
 		}
+		if next.After == 0 {
+			*s = state{anew: true}
+		}
 		if s.changes == nil {
 			if s.changes, err = newOverlay(b.scratch); err != nil {
 				return err
@@ -212,12 +216,11 @@ func (b *Backup) baseOf(p int) history.Base {
 // keys visits the blocks of a partition's keys, which can be trusted only once it has returned nil.
 // It returns about how much memory they take.
 func (b *Backup) keys(ctx context.Context, p int, visit func([]byte) error) (memory int64, err error) {
-	old := noBlocks
-	if b.snapshots.has(p) {
+	old, s := noBlocks, b.states[p]
+	if b.snapshots.has(p) && s != nil && !s.anew {
 		memory = b.snapshots.file(p).inMemory()
 		old = func(add func([]byte) error) error { return b.snapshots.readKeys(ctx, p, add) }
 	}
-	s := b.states[p]
 	if s == nil || s.changes == nil {
 		return memory, old(visit)
 	}
