@@ -6,7 +6,7 @@
 
 **Cause.** The session dropped its note of where a failed watch had gone, so it sent no `UNWATCH` there. The forwarder kept the watch, since a read had relied on it.
 
-**Fix.** A failed watch keeps its relay. Besides, the forwarder is now [sent nothing behind a `WATCH`](read-passed-its-watch.md) until that is answered.
+**Fix.** The forwarder is [sent nothing behind a `WATCH`](read-passed-its-watch.md) until that is answered, and by then it has forgotten one that failed. The session's special case for a failed watch is deleted too. That changes no answer, so no test shows it.
 
 **Test.** `TestUnwatchEndsAForwardedWatchThatFailed`.
 

@@ -209,10 +209,13 @@ func TestADrainAnswersWaitersAtOnce(t *testing.T) {
 	w := newWorld(t, gateway.Config{})
 	c := w.dial().blocks("BLPOP q 0")
 	w.pass(500 * ms) // a pause, so that its pipeline has ended
-	began := w.Now()
+	recent, began := w.dial().blocks("BLPOP q 0"), w.Now()
 	w.front.Process().Go(w.Drain)
-	if c.expect("N").expectEnd(); w.Now()-began > 100*ms {
+	if c.expect("N").expectEnd(); w.Now()-began > 50*ms {
 		t.Errorf("it took %s", w.Now()-began)
+	}
+	if recent.expect("N").expectEnd(); w.Now()-began > 550*ms {
+		t.Errorf("with the pause, it took %s", w.Now()-began)
 	}
 }
 

@@ -64,7 +64,7 @@ type client struct {
 }
 
 func newClient(w *worker, p *port, id uint64, addr string) *client {
-	c := &client{worker: w, desk: desk{port: p}, replies: replies{replyBytes: firstReplyBytes}}
+	c := &client{worker: w, desk: desk{port: p}, replies: replies{replyBytes: firstReplyBytes, outputDue: host.Never}}
 	c.state = command.NewClient(id, addr, p.addr, p.NowMs(), w.cfg.Users().Authenticate(auth.DefaultUser, ""))
 	c.call = command.Call{Out: &c.out.Writer, Client: c.state, Server: &c.desk}
 	c.task = w.NewTask(c.wake)
@@ -347,7 +347,7 @@ func (c *client) write(now host.Instant) error {
 		c.WroteAt = now
 	}
 	n, err := c.out.flush(c.Socket, now)
-	if c.corkedAt, c.batchEnded = 0, false; n > 0 {
+	if c.corkedAt, c.batchEnded, c.outputDue = 0, false, host.Never; n > 0 {
 		c.worker.tally.Sent(n)
 		c.WroteAt = now
 	}

@@ -15,6 +15,15 @@ type held struct {
 	worked       time.Duration // the client's, when it began
 }
 
+// hold is called whenever the next command has to wait. If a timeout has just ended the last hold, that goes on. Otherwise
+// a pipeline would take one timeout after another.
+func (c *client) hold() {
+	if now := c.worker.now; c.held.ended != host.Never && (c.held.ended != now || c.timedOutAt != now) {
+		c.held = held{began: now, worked: c.worked}
+	}
+	c.held.ended = host.Never
+}
+
 // fixDue is called when the next command has to wait for a window.
 func (c *client) fixDue() {
 	c.waiting.due, c.waiting.worked = c.nextTimeout()

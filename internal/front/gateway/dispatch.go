@@ -9,7 +9,6 @@ import (
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/pubsub"
-	"example.com/baton/internal/platform/host"
 )
 
 const (
@@ -56,9 +55,7 @@ func (c *client) dispatch(args [][]byte, text []byte) (started bool) {
 		}
 		st.mayPublish = spec.MayPublish(args, c.worker.scripts)
 		if c.verdict = c.judge(&st); c.verdict == waits {
-			if c.held.ended != host.Never {
-				c.held = held{c.worker.now, host.Never, c.worked}
-			}
+			c.hold()
 			return false
 		}
 		c.leaveLine()
@@ -97,8 +94,8 @@ func (c *client) judge(st *step) verdict {
 func (c *client) mustWait(st *step) bool {
 	spec := st.spec
 	switch {
-	case c.watching != nil: // a read of another partition could pass it, and miss a change that the watch misses too
-		return c.waitFor(c.watching)
+	case c.watching > 0 && spec.Name != "watch": // a read of another partition could pass it, and miss a change that the watch misses too
+		return c.waitFor(c.firstWatch())
 	case spec.Scope != command.Keyed && c.compiles(st):
 		return true
 	case c.multi.Open() && spec.Scope != command.Session:

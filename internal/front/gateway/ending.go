@@ -14,9 +14,9 @@ import (
 const (
 	// deliveryPoll is how often a closing connection looks whether its last replies are delivered.
 	deliveryPoll = 5 * time.Millisecond
-	// pauseTime is longer than the gaps within a pipeline, even where TCP has to resend a packet, which takes 200 ms and a
-	// round trip. It is shorter than any client's timeout.
-	pauseTime = 500 * time.Millisecond
+	// fullPauseTime is longer than the gaps within a pipeline, even where TCP has to resend a packet, which takes 200 ms and a
+	// round trip.
+	fullPauseTime = 500 * time.Millisecond
 	// A client that hangs up after giveUpTime of silence has waited in vain.
 	giveUpTime = 50 * time.Millisecond
 	// pipelineTime is how long a drain lets a connection work through its input, after the time for transactions.
@@ -122,7 +122,8 @@ func (c *client) drain(now host.Instant) (holds bool) {
 		stopAt = stopAt.Add(pipelineTime)
 	case !c.multi.Begun() || now >= stopAt:
 		// A pipeline that begins as the first pause would have ended gets a whole one too.
-		stopAt, holds = min(c.HeardAt, stopAt.Add(pauseTime)).Add(pauseTime), c.head == nil
+		pause := c.worker.pauseTime()
+		stopAt, holds = min(c.HeardAt, stopAt.Add(pause)).Add(pause), c.holdsReplies()
 	}
 	if now >= stopAt && !c.leaving() {
 		return c.endSounding(now)
@@ -133,6 +134,23 @@ func (c *client) drain(now host.Instant) (holds bool) {
 	}
 	c.task.RunBy(stopAt)
 	return holds
+}
+
+// pauseTime is the silence that ends a pipeline. Replies are held for that long, so it is under the timeout.
+func (w *worker) pauseTime() time.Duration { return min(fullPauseTime, w.cfg.Timeout*9/10) }
+
+// holdsReplies reports whether the output may wait for a pause. A client that sends on regardless must still get it in time.
+func (c *client) holdsReplies() bool {
+	w := c.worker
+	if c.head != nil || c.out.unsent() == 0 {
+		return false
+	}
+	c.outputDue = min(c.outputDue, c.HeardAt.Add(min(2*w.pauseTime(), w.cfg.Timeout)))
+	if w.now >= c.outputDue {
+		return false
+	}
+	c.task.RunBy(c.outputDue)
+	return true
 }
 
 // drainTime bounds a drain: the time to start commands, a timeout for their answers, and the time to deliver those.

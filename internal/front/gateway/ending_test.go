@@ -188,3 +188,29 @@ func TestADrainOutwaitsAPacketThatIsResent(t *testing.T) {
 	c.send("INCR a").expect(":1", ":2").expectEnd()
 	drained()
 }
+
+func TestAStopHoldsNoReplyPastTheTimeout(t *testing.T) {
+	for name, form := range map[string]struct{ timeout, takes, pingEvery time.Duration }{
+		"a short timeout":        {timeout: 250 * ms},
+		"pings":                  {gateway.DefaultTimeout, 0, 300 * ms},
+		"pings and a slow write": {gateway.DefaultTimeout, 910 * ms, 300 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, gateway.Config{Timeout: form.timeout})
+			c := w.dial().says("SET a 0", "+OK")
+			w.Slow(w.active("a"), w.front, form.takes+5*ms, 0)
+			began := w.Now()
+			c.send("INCR a")
+			w.pass(ms)
+			w.front.Process().Go(func() { w.WindDown(); w.Drain() })
+			w.clients.Go(func() {
+				for err := error(nil); form.pingEvery > 0 && err == nil; w.clients.Sleep(form.pingEvery) {
+					_, err = c.Write([]byte("PING\r\n"))
+				}
+			})
+			if c.expect(":1"); w.Now()-began > form.timeout+10*ms {
+				t.Errorf("it took %v", w.Now()-began)
+			}
+		})
+	}
+}

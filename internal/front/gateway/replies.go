@@ -37,11 +37,13 @@ type replies struct {
 	replyBytes     int           // about the largest of the last few
 	answeredAt     host.Instant  // when one was last done
 	turnAt         host.Instant  // when the head became that
+	outputDue      host.Instant  // when the oldest reply in the output would be late
+	timedOutAt     host.Instant  // when one was last given up on
 	worked         time.Duration // how long its commands have taken to run, in all (deadline.go)
 	// blocker is a request that must be done before the next command starts.
 	blocker *request
-	// watching is a WATCH that is not done. Nothing starts behind it.
-	watching *request
+	// watching counts the WATCHes that are not done. Only another starts behind them.
+	watching int
 	held     held
 	hot      hotSpot
 	publisher
@@ -71,7 +73,7 @@ func (c *client) await(r *request) {
 	}
 	r.due, r.worked = c.nextTimeout()
 	if r.verb == once.Watch {
-		c.watching = r
+		c.watching++
 	}
 	if c.reads == 0 {
 		c.readsOn = partitionFilter{}
@@ -177,8 +179,8 @@ func (c *client) answer(r *request, reply []byte) {
 	if c.lastMailer == r {
 		c.lastMailer = nil
 	}
-	if c.watching == r {
-		c.watching = nil
+	if r.verb == once.Watch {
+		c.watching--
 	}
 	if c.blocker == r {
 		c.blocker = nil
@@ -189,7 +191,7 @@ func (c *client) answer(r *request, reply []byte) {
 	} else {
 		c.borrowOutbox(len(reply))
 		c.out.Buf = host.AppendLong(c.out.Buf, reply)
-		c.turnAt = w.now
+		c.outputDue, c.turnAt = min(c.outputDue, max(r.due, c.turnAt.Add(w.cfg.Timeout))), w.now
 		c.release()
 	}
 	if c.unposted > 0 {
@@ -269,7 +271,7 @@ func (c *client) withdraw(r *request) {
 		defer q.postponePops()
 	}
 	if !c.gone {
-		q.late, text = true, errUnavailable
+		q.late, text, c.timedOutAt = true, errUnavailable, c.worker.now
 	}
 	if q.withdraw(r) && r.writes() {
 		text = errUnknown
@@ -285,6 +287,15 @@ func (c *client) unanswered() (last *request) {
 		}
 	}
 	return last
+}
+
+// firstWatch returns the first WATCH that is not done, of which there must be one.
+func (c *client) firstWatch() *request {
+	r := c.head
+	for r.done || r.verb != once.Watch {
+		r = r.next
+	}
+	return r
 }
 
 // waitFor holds the next command until a request is done, and reports whether there is one to wait for.

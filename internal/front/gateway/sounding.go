@@ -41,13 +41,13 @@ func (g *Gateway) WindDown() {
 
 // endSounding is called where a drain would stop reading. It reports whether replies are still to be held back.
 func (c *client) endSounding(now host.Instant) (holds bool) {
-	pausesAt := c.HeardAt.Add(pauseTime)
+	pausesAt := c.HeardAt.Add(c.worker.pauseTime())
 	switch c.sounding = overdue; {
 	case len(c.Socket.Input()) > 0 || c.Socket.Unread() || c.multi.Begun():
 	case now < pausesAt:
 		c.task.RunBy(pausesAt)
-		return c.head == nil
-	case c.HeardAt.Sub(c.drainingSince) > pauseTime: // its next pause may be as long in coming
+		return c.holdsReplies()
+	case c.HeardAt.Sub(c.drainingSince) > c.worker.pauseTime(): // its next pause may be as long in coming
 		c.expel()
 	default:
 		c.sounding, c.drainingSince = pauses, 0

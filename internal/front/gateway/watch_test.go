@@ -1,6 +1,8 @@
 package gateway_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -56,4 +58,19 @@ func TestUnwatchEndsAForwardedWatchThatFailed(t *testing.T) {
 	c := w.dialer("here")().says("SET here 1", "+OK", "SET "+there+" 1", "+OK").says("WATCH here", "+OK")
 	c.says(numbered("WATCH", " {"+there+"}%d", 1025), "-ERR…", "GET "+there, `$"1"`).says("UNWATCH", "+OK")
 	c.says("SET here 2", "+OK", "MULTI", "+OK", "INCR "+there, "+QUEUED", "EXEC", "*[:2]")
+}
+
+func TestPipelinedWatchesDoNotTakeOneTimeoutAfterAnother(t *testing.T) {
+	for between, most := range map[string]time.Duration{"WATCH": gateway.DefaultTimeout, "GET": gateway.DefaultTimeout * (10 + partitions) / 10} {
+		t.Run(between, func(t *testing.T) {
+			w := newWorld(t, gateway.Config{})
+			var commands []string
+			for i := range 20 {
+				commands = append(commands, fmt.Sprint("WATCH k", i), fmt.Sprint(between, " k", i))
+			}
+			w.outage(func() {
+				w.takesAtMost(most+10*ms, func() { w.dial().send(commands...).expect(slices.Repeat([]string{"-UNAVAILABLE…"}, 40)...) })
+			})
+		})
+	}
 }
