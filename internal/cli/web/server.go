@@ -21,7 +21,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/net/netutil"
 
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/front/auth"
@@ -72,6 +71,7 @@ type Server struct {
 	metrics *prometheus.Registry
 	node    atomic.Pointer[Process]
 	guard   auth.Guard
+	seats   seats
 	began   time.Time
 
 	overview, namedOverview overviewCache // without the names of keys, and with them
@@ -85,8 +85,11 @@ func New(config Config) *Server {
 	})
 	build.Set(1)
 	s.metrics.MustRegister(build, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	s.seats.most = min(maxConnections, system.MaxStrangers())
 	s.http = &http.Server{
 		Handler:           s.routes(),
+		ConnContext:       s.seats.take,
+		ConnState:         s.seats.note,
 		ReadHeaderTimeout: 5 * time.Second,
 		WriteTimeout:      30 * time.Second, // a profile extends its own
 		ReadTimeout:       30 * time.Second,
@@ -105,7 +108,6 @@ func (s *Server) Attach(node Process) error {
 
 // Serve answers on l, with TLS unless config is nil, until Close.
 func (s *Server) Serve(l net.Listener, config *tls.Config) error {
-	l = netutil.LimitListener(l, min(maxConnections, system.MaxStrangers()))
 	if config != nil {
 		l = tls.NewListener(l, config)
 		s.metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
@@ -183,7 +185,7 @@ func (s *Server) require(anyOf auth.Rights, next http.Handler) http.Handler {
 		case grant.Rights&anyOf == 0:
 			http.Error(w, "this needs the admin right", http.StatusForbidden)
 		default:
-			next.ServeHTTP(w, r)
+			s.seats.serveUser(next, w, r)
 		}
 	})
 }
