@@ -51,7 +51,7 @@ func (r *request) beyond(call gateway.ConsumeCall) string {
 	for _, prefix := range r.config.Prefixes {
 		prefixes = append(prefixes, []byte(prefix))
 	}
-	return cmp.Or(command.NameRefusal(call.User, call.Grant.Limits, r.config.Name), command.FilterRefusal(call.User, call.Grant.Limits, prefixes))
+	return cmp.Or(command.NameRefusal(call.Users, call.User, call.Grant.Limits, r.config.Name), command.FilterRefusal(call.User, call.Grant.Limits, prefixes))
 }
 
 var errSyntax = errors.New(command.ErrTextSyntax)

@@ -13,7 +13,7 @@ import (
 type Channels interface {
 	// Publish takes a message, which goes out only once the command's transaction or script is saved.
 	// It returns the number of subscribers that the node knows of, or the error to answer.
-	Publish(*Client, record.Message) (subscribers int, errText string)
+	Publish(record.Message) (subscribers int, errText string)
 	// Subscribers counts those of one channel, without the patterns.
 	Subscribers(cl *Client, sharded bool, channel []byte) int
 	// Subscribed lists the channels that have any, in order.
@@ -83,7 +83,7 @@ func MessageOf(args [][]byte) record.Message {
 }
 
 func publish(c *Call) {
-	if n, why := c.Channels.Publish(c.Client, MessageOf(c.Args)); why == "" || c.fail(why) {
+	if n, why := c.Channels.Publish(MessageOf(c.Args)); why == "" || c.fail(why) {
 		c.count(n)
 	}
 }

@@ -12,10 +12,10 @@ import (
 // noSubscribers is the test node's channels. The gateway's tests have real ones.
 type noSubscribers struct{}
 
-func (noSubscribers) Publish(*command.Client, record.Message) (int, string) { return 0, "" }
-func (noSubscribers) Subscribers(*command.Client, bool, []byte) int         { return 0 }
-func (noSubscribers) Subscribed(*command.Client, bool) []string             { return nil }
-func (noSubscribers) Topics() (channels, patterns int)                      { return 0, 0 }
+func (noSubscribers) Publish(record.Message) (int, string)          { return 0, "" }
+func (noSubscribers) Subscribers(*command.Client, bool, []byte) int { return 0 }
+func (noSubscribers) Subscribed(*command.Client, bool) []string     { return nil }
+func (noSubscribers) Topics() (channels, patterns int)              { return 0, 0 }
 
 type manyTopics struct{ noSubscribers }
 

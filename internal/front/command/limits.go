@@ -8,6 +8,7 @@ import (
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/storage/record"
 )
 
 // A user's limits are checked where its rights are, in Client.permit, which every command passes: on a connection, in a
@@ -16,6 +17,25 @@ import (
 
 // ErrTextNoKey refuses a key that is outside the user's prefixes.
 const ErrTextNoKey = "NOPERM No permissions to access a key"
+
+// ErrTextNoChannel does so for a channel.
+const ErrTextNoChannel = "NOPERM No permissions to access a channel"
+
+// AllowsMessage reports whether a user with some limits may hear or publish a message. A key event goes by its key and
+// database, and any other message as if its channel were a key.
+func AllowsMessage(l *auth.Limits, m *record.Message) bool {
+	if l == nil {
+		return true
+	}
+	k, ok := ParseKeyChannel(m.Channel)
+	switch {
+	case !ok:
+		return l.AllowsKey(m.Channel)
+	case k.OfKey:
+		return l.AllowsDatabase(k.Database) && l.AllowsKey(k.Rest)
+	}
+	return l.AllowsDatabase(k.Database) && l.AllowsKey(m.Payload)
+}
 
 // MaySee reports whether the client's user may know of a key.
 func (cl *Client) MaySee(key []byte) bool { return cl.Limits.AllowsKey(key) }
@@ -41,9 +61,17 @@ func FilterRefusal(user string, limits *auth.Limits, prefixes [][]byte) string {
 
 // NameRefusal is the error for a consumer's name that is not its user's, or "". A limited user has names of its own,
 // since whoever can claim a name can depose its processes and move it past changes that it never got.
-func NameRefusal(user string, limits *auth.Limits, name string) string {
-	if limits != nil && name != user && !strings.HasPrefix(name, user+":") {
+func NameRefusal(users auth.Users, user string, limits *auth.Limits, name string) string {
+	if limits == nil {
+		return ""
+	}
+	if name != user && !strings.HasPrefix(name, user+":") {
 		return "NOPERM User " + user + " is limited, so its consumers must be named " + user + " or start with " + user + ":"
+	}
+	for owner := name; owner != user; owner = owner[:strings.LastIndexByte(owner, ':')] {
+		if users.GrantOf(owner).Rights != 0 {
+			return "NOPERM User " + user + " is limited, and that name belongs to the user " + owner
+		}
 	}
 	return ""
 }
@@ -99,6 +127,9 @@ func (cl *Client) checkLimits(s *Spec, args [][]byte) (errText string) {
 	}
 	if s.Sweeps() && len(cl.Limits.Prefixes()) > 0 && s.Name != "scan" && s.Name != "keys" && s.Name != "dbsize" {
 		return "NOPERM User " + cl.Labels().User + " is limited to some keys, and the '" + s.Name + "' command covers all"
+	}
+	if s.Publishes() && !AllowsMessage(cl.Limits, new(MessageOf(args))) {
+		return ErrTextNoChannel
 	}
 	for key := range s.Keys(args) {
 		if !cl.MaySee(key) {

@@ -14,7 +14,7 @@ import (
 type firstUses [partmap.Databases]atomic.Bool
 
 // AwaitDatabase is given a verdict that turns a command away. If that is only because its database has never served, it
-// returns one that has the command wait, and asks for the database's copies if need be.
+// returns one that has the command wait, and asks for the database's copies if need be. That is only for a user who may use it.
 func (x *Executor) AwaitDatabase(p record.PartitionID, v partition.Verdict) partition.Verdict {
 	const lookAgain, askAgain = 2 * time.Millisecond, 20 * time.Millisecond
 	m := x.Env.Map()
@@ -22,7 +22,7 @@ func (x *Executor) AwaitDatabase(p record.PartitionID, v partition.Verdict) part
 		return v
 	}
 	database := m.DatabaseOf(p)
-	if database == 0 || m.HasServed(p) || x.Env.Guide() != nil || x.Env.Shut.Load() {
+	if database == 0 || m.HasServed(p) || x.Env.Guide() != nil || x.Env.Shut.Load() || !x.Client.Limits.AllowsDatabase(database) {
 		return v
 	}
 	if env := x.Env; m.Entries[p].Epoch == 0 && !env.firstUses[database].Swap(true) {

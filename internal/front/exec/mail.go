@@ -15,8 +15,8 @@ import (
 const maxMailBytes = record.MaxBytes - 1<<20
 
 // Publish implements command.Channels.
-func (x *Executor) Publish(cl *command.Client, m record.Message) (subscribers int, errText string) {
-	if why := pubsub.Refusal(cl.Limits, &m); why != "" {
+func (x *Executor) Publish(m record.Message) (subscribers int, errText string) {
+	if why := pubsub.NameRefusal(len(m.Channel)); why != "" {
 		return 0, why
 	}
 	if why := x.Env.Audience.Refusal(&m); why != "" && !x.owed {

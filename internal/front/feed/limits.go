@@ -19,7 +19,7 @@ func (s *Streams) checkFilter(w *exec.Words, prefixes [][]byte) {
 // consumerName reads the name of a consumer.
 func (s *Streams) consumerName(w *exec.Words) string {
 	name := readName(w)
-	if why := command.NameRefusal(s.x.Client.Labels().User, s.x.Client.Limits, name); why != "" {
+	if why := command.NameRefusal(s.service.users(), s.x.Client.Labels().User, s.x.Client.Limits, name); why != "" {
 		w.Fail(why)
 	}
 	return name

@@ -9,6 +9,7 @@
 package feed
 
 import (
+	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/allowance"
@@ -20,6 +21,7 @@ import (
 
 // Service is what all the streams of a node share. It is safe for concurrent use.
 type Service struct {
+	users         func() auth.Users
 	encodings     encodings
 	snapshotFiles snapshotFiles
 	batchLines    [scheduler.Classes]batchLine
@@ -28,8 +30,9 @@ type Service struct {
 }
 
 // NewService returns the service of a node with so many workers.
-func NewService(workers int) *Service {
+func NewService(workers int, users func() auth.Users) *Service {
 	return &Service{
+		users:     users,
 		encodings: encodings{of: map[record.PartitionID]*encoding{}},
 		places:    batchesPerThread * scheduler.Places(workers),
 	}

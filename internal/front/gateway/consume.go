@@ -24,7 +24,8 @@ type ConsumeCall struct {
 	Args           [][]byte
 	User, Password string
 	Grant          auth.Grant
-	Cluster        string // its id
+	Users          auth.Users // all of the gateway's
+	Cluster        string     // its id
 	Nodes          []string
 	// Flush sends the reply so far, and empties its buffer. It blocks, and reports whether the client is still there.
 	Flush func() bool
@@ -44,7 +45,7 @@ func (c *client) consume(st *step) {
 	if c.consumer == nil {
 		c.consumer = w.cfg.NewConsumer()
 	}
-	call := ConsumeCall{User: c.account.user, Password: c.account.password, Grant: c.state.Grant, Cluster: w.cluster.id(), Nodes: w.cluster.addrs()}
+	call := ConsumeCall{User: c.account.user, Password: c.account.password, Grant: c.state.Grant, Users: w.cfg.Users(), Cluster: w.cluster.id(), Nodes: w.cluster.addrs()}
 	for _, arg := range st.args {
 		call.Args = append(call.Args, bytes.Clone(arg))
 	}

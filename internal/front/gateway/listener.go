@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/format"
+	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
@@ -311,7 +312,7 @@ func (l *listener) deliver(f *feed, n *pubsub.Notice) {
 		var pushes [2]*pubsub.Push // in each protocol
 		for _, member := range e.Members {
 			switch s := member.Holder; {
-			case member.Count() == 0 || n.Before(s.nextPlace(f)) || !pubsub.Allows(s.limits, m):
+			case member.Count() == 0 || n.Before(s.nextPlace(f)) || !command.AllowsMessage(s.limits, m):
 			case s.Mailbox.Full():
 				s.Mailbox.Break()
 			default:

@@ -54,7 +54,7 @@ type sending struct {
 // publish serves PUBLISH and SPUBLISH.
 func (c *client) publish(st *step) {
 	m := command.MessageOf(st.args)
-	if why := pubsub.Refusal(c.state.Limits, &m); why != "" { // which also keeps the letter within a link's limits
+	if why := pubsub.NameRefusal(len(m.Channel)); why != "" { // which also keeps the letter within a link's limits
 		c.out.Error(why)
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"example.com/baton/internal/front/auth"
+	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
@@ -397,7 +398,7 @@ func (h *Hub) push(t *tap, place pubsub.Place, m *record.Message) {
 	var push *pubsub.Push
 	for _, l := range h.hearers {
 		switch e := l.ears[t.Partition()]; {
-		case e == nil || place.Before(e.place) || !pubsub.Allows(l.limits, m):
+		case e == nil || place.Before(e.place) || !command.AllowsMessage(l.limits, m):
 		case l.Mailbox.Full():
 			h.end(e, pubsub.Retry)
 		default:

@@ -3,6 +3,7 @@ package pubsub
 import (
 	"strconv"
 
+	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/timeline"
 )
@@ -43,8 +44,8 @@ func (e *Events) Each(r record.Record, database int, keys bool, hear func(event 
 	for body, n := r.Body(), uint64(0); len(body) > 0; n += 2 {
 		body, _ = c.Cut(body)
 		if e.event = append(e.event[:0], eventName(&c)...); len(e.event) > 0 {
-			hear(n, e.keyEvent(keyspace, database, c.Key, e.event))
-			hear(n+1, e.keyEvent(keyevent, database, e.event, c.Key))
+			hear(n, e.keyEvent(command.Keyspace, database, c.Key, e.event))
+			hear(n+1, e.keyEvent(command.Keyevent, database, e.event, c.Key))
 		}
 	}
 }

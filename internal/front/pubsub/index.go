@@ -135,7 +135,7 @@ func (c Candidates[T]) Match(found []*Entry[T], m *record.Message) []*Entry[T] {
 	if m.Sharded || len(c.patterns) == 0 {
 		return found
 	}
-	_, isKeyEvent := parseKeyChannel(m.Channel)
+	_, isKeyEvent := command.ParseKeyChannel(m.Channel)
 	for _, e := range c.patterns {
 		if (e.keys || !isKeyEvent) && e.matches(m.Channel) {
 			found = append(found, e)

@@ -15,7 +15,6 @@
 package pubsub
 
 import (
-	"bytes"
 	"cmp"
 	"strconv"
 	"strings"
@@ -63,30 +62,13 @@ func (t Topic) Compare(u Topic) int {
 	return cmp.Or(cmp.Compare(t.Kind, u.Kind), cmp.Compare(t.Name, u.Name))
 }
 
-// The channels of key events start with one of these, a database's number and "__:".
-const keyPrefix, keyspace, keyevent = "__key", "__keyspace@", "__keyevent@"
-
-// keyChannel is the name of such a channel, taken apart.
-type keyChannel struct {
-	ofKey    bool // rest is a key, and not an event's name
-	database int
-	rest     []byte
-}
-
-func parseKeyChannel(name []byte) (k keyChannel, ok bool) {
-	if k.ofKey = bytes.HasPrefix(name, []byte(keyspace)); !k.ofKey && !bytes.HasPrefix(name, []byte(keyevent)) {
-		return k, false
-	}
-	digits, rest, found := bytes.Cut(name[len(keyspace):], []byte("__:"))
-	database, valid := resp.ParseInt(digits)
-	k.database, k.rest = int(database), rest
-	return k, found && valid && 0 <= database && database < partmap.Databases
-}
+// keyPrefix starts the channels of all key events.
+const keyPrefix = "__key"
 
 // Home returns the slot whose partition logs a channel's messages. That of a key's channel is the key's own.
 func Home(sharded bool, channel []byte) (slot int) {
-	if k, ok := parseKeyChannel(channel); ok && k.ofKey && !sharded {
-		return partmap.FirstSlot(k.database) + resp.Slot(k.rest)
+	if k, ok := command.ParseKeyChannel(channel); ok && k.OfKey && !sharded {
+		return partmap.FirstSlot(k.Database) + resp.Slot(k.Rest)
 	}
 	return resp.Slot(channel)
 }
@@ -101,42 +83,19 @@ func (t Topic) Source() (slot int, keys bool) {
 	if t.Kind == Pattern {
 		return Everywhere, strings.HasPrefix(t.Name, keyPrefix)
 	}
-	k, keys := parseKeyChannel([]byte(t.Name))
-	if keys = keys && t.Kind == Channel; keys && !k.ofKey {
+	k, keys := command.ParseKeyChannel([]byte(t.Name))
+	if keys = keys && t.Kind == Channel; keys && !k.OfKey {
 		return Everywhere, true
 	}
 	return Home(t.Kind == Shard, []byte(t.Name)), keys
 }
 
-// Allows reports whether a user with some limits may hear or publish a message. A key event goes by its key and
-// database, and any other message as if its channel were a key.
-func Allows(l *auth.Limits, m *record.Message) bool {
-	if l == nil {
-		return true
-	}
-	k, ok := parseKeyChannel(m.Channel)
-	switch {
-	case !ok:
-		return l.AllowsKey(m.Channel)
-	case k.ofKey:
-		return l.AllowsDatabase(k.database) && l.AllowsKey(k.rest)
-	}
-	return l.AllowsDatabase(k.database) && l.AllowsKey(m.Payload)
-}
+const maxChannelBytes = store.MaxKeyBytes + len(command.Keyspace+"15__:")
 
-const (
-	maxChannelBytes = store.MaxKeyBytes + len(keyspace+"15__:")
-	errLongChannel  = "ERR a channel's name is at most 64 KiB"
-	errNoChannel    = "NOPERM No permissions to access a channel"
-)
-
-// Refusal returns the error for a message that a user may not publish, or "".
-func Refusal(l *auth.Limits, m *record.Message) string {
-	switch {
-	case len(m.Channel) > maxChannelBytes:
-		return errLongChannel
-	case !Allows(l, m):
-		return errNoChannel
+// NameRefusal returns the error for a channel whose name has so many bytes, or "".
+func NameRefusal(bytes int) string {
+	if bytes > maxChannelBytes {
+		return "ERR a channel's name is at most 64 KiB"
 	}
 	return ""
 }
@@ -147,10 +106,10 @@ func (t Topic) Refusal(l *auth.Limits) string {
 	switch slot, _ := t.Source(); {
 	case t.Kind == Pattern && len(t.Name) > command.MaxPatternBytes:
 		return "ERR pattern is longer than " + strconv.Itoa(command.MaxPatternBytes) + " bytes"
-	case slot == Everywhere:
-		l = nil
+	case slot != Everywhere && !command.AllowsMessage(l, &record.Message{Channel: []byte(t.Name)}):
+		return command.ErrTextNoChannel
 	}
-	return Refusal(l, &record.Message{Channel: []byte(t.Name)})
+	return NameRefusal(len(t.Name))
 }
 
 // MaxTopicBytes is the most memory for the topics of one listener, and for those of all a node's listeners.

@@ -34,7 +34,7 @@ type outgoing struct {
 // publish serves PUBLISH and SPUBLISH.
 func (s *session) publish(args [][]byte) (done bool) {
 	m := command.MessageOf(args)
-	if why := pubsub.Refusal(s.Client.Limits, &m); why != "" {
+	if why := pubsub.NameRefusal(len(m.Channel)); why != "" {
 		s.Out.Error(why)
 		return true
 	}

@@ -94,7 +94,7 @@ func NewServer(n exec.Node, cfg Config) *Server {
 	s.inside = inside.New(s.Env, cfg.Addr, s.users, cfg.Workers)
 	s.Jammed = s.inside.Jammed
 	s.Allowance = allowance.New(cmp.Or(cfg.AllowanceBytes, allowance.MaxBytes))
-	s.feeds, s.sweeps = feed.NewService(len(cfg.Workers)), sweep.NewService(s.Env)
+	s.feeds, s.sweeps = feed.NewService(len(cfg.Workers), s.users), sweep.NewService(s.Env)
 	s.Reconfigure(cfg.MaxConnections, cfg.IdleTimeout)
 	s.Topology().TLS, s.gateways = cfg.TLS, map[uint64]gatewayReport{}
 	for _, l := range cfg.Workers {
