@@ -115,3 +115,34 @@ func TestTheWayBackCopiesNothingFromBeyondAnImport(t *testing.T) {
 		}
 	}
 }
+
+func TestImportReplacesNothingUntilItHasEverySnapshot(t *testing.T) {
+	m := newMove(t)
+	cluster, sharded := m.startRedisCluster(1, "--rdbcompression", "no")
+	app, last, replace := m.baton(0), cluster.Clients[2], []string{"import", "--replace", "--until", "now", "redis://baton@" + cluster.Servers[0].Addr}
+	m.fill(sharded, "new:", 600, 100_000)
+	m.fill(app, "old:", 100, 1)
+	old := m.contents(app)
+
+	m.do(last, "ACL SETUSER baton -psync")
+	m.refuses("NOPERM", replace...)
+	m.wantSame("after a refusal", old, m.contents(app))
+
+	m.do(last, "ACL SETUSER baton +psync", "CONFIG SET rdb-key-save-delay 500000")
+	importing := m.start(replace...)
+	importing.await("msg=loading")
+	m.wantSame("halfway through a snapshot", old, m.contents(app))
+	m.do(sharded, "APPEND new:1 y", "APPEND new:2 y", "APPEND new:3 y")
+	m.do(last, "CONFIG SET rdb-key-save-delay 0", "CLIENT KILL TYPE replica")
+	m.must(importing.wait())
+	m.wantSame("in the end", m.contents(cluster.Clients...), m.contents(app))
+}
+
+func TestImportRefusesTheBaseOfAnAppendOnlyFile(t *testing.T) {
+	m := newMove(t)
+	s := m.source(appendOnly...)
+	m.do(s.client, "SET cart 1")
+	saved := m.save(s)
+	m.refuses("lacks the writes since", "import", succeeds(filepath.Glob(filepath.Dir(saved) + "/appendonlydir/*.rdb"))(t)[0])
+	m.says("loaded 1 key", "import", saved)
+}

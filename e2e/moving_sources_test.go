@@ -109,3 +109,18 @@ func TestImportKnowsAnAtomicMigrationOfSlots(t *testing.T) {
 		return err == nil
 	})
 }
+
+func TestImportThatMayNotAskAboutMigrationsStillStopsAtOne(t *testing.T) {
+	m := newMove(t)
+	cluster, app := m.startRedisCluster(1)
+	for _, c := range cluster.Clients {
+		m.do(c, "ACL SETUSER baton -cluster +cluster|nodes")
+	}
+	giver, taker, url := cluster.Clients[0], cluster.Clients[1], "redis://baton@"+cluster.Servers[0].Addr
+	m.fill(app, "{b}", 2000, 3000) // in slot 3300
+	importing := m.following([]string{"import", url})
+	m.do(giver, "CONFIG SET rdb-key-save-delay 20000")
+	m.migrateAtomically(giver, taker, "3000 4000")
+	importing.fails("moving slots")
+	m.wantSame("after the stop", m.contents(giver), m.contents(m.baton(0)))
+}

@@ -21,30 +21,39 @@ import (
 func (j *job) loadFiles(ctx context.Context) error {
 	var keys atomic.Int64
 	if err := j.eachFile(ctx, runtime.GOMAXPROCS(0), func(_ context.Context, _ int, f *rdb.File) error {
-		n := int64(0)
-		for f.Next() {
-			if !bytes.HasPrefix(f.Key.Name, []byte(redisio.OwnPrefix)) {
-				n++
-			}
-			_ = f.Key.Each(func(rdb.Item) bool { return true }) // damage sticks
-		}
+		n, err := checkSnapshot(f)
 		keys.Add(n)
-		return f.Err()
+		return err
 	}); err != nil {
 		return fmt.Errorf("%w; nothing was loaded", err)
 	}
-	if err := j.prepare(ctx); err != nil {
+	old, err := j.hasOldKeys(ctx)
+	if err == nil && old {
+		err = j.deleteOldKeys(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	defer every(reportEvery, func() { j.Log.Info("loading", "keys", j.loaded.Load(), "of", keys.Load()) })()
 	// One at a time, since a key that is in two files must come whole from one of them.
-	err := j.eachFile(ctx, 1, func(ctx context.Context, place int, f *rdb.File) error {
+	err = j.eachFile(ctx, 1, func(ctx context.Context, place int, f *rdb.File) error {
 		return j.load(ctx, f, place > 0, func(k *rdb.Key) (redisio.Value, error) { return k.Value, nil }, j.leaveOut)
 	})
 	if err != nil && ctx.Err() != nil {
 		return errStopped
 	}
 	return err
+}
+
+// checkSnapshot reads one to its end.
+func checkSnapshot(f *rdb.File) (keys int64, _ error) {
+	for f.Next() {
+		if !bytes.HasPrefix(f.Key.Name, []byte(redisio.OwnPrefix)) {
+			keys++
+		}
+		_ = f.Key.Each(func(rdb.Item) bool { return true }) // damage sticks
+	}
+	return keys, f.Err()
 }
 
 // every calls f regularly, until the function that it returns is called.
@@ -98,6 +107,8 @@ func readFile(ctx context.Context, path string, read func(*rdb.File) error) erro
 		return fmt.Errorf("%w: it must start with REDIS or VALKEY, so unpack it first if it is compressed", err)
 	case err != nil:
 		return err
+	case f.BaseOfLog:
+		return errors.New("it is only the start of an append-only file, and lacks the writes since: have the server SAVE, and import that")
 	}
 	if size, err := file.Seek(0, io.SeekEnd); err != nil || size == f.Offset() {
 		return err

@@ -50,7 +50,7 @@ type job struct {
 
 	loaded, expired, leftOut atomic.Int64 // keys
 	followed, copied         atomic.Int64 // writes, and the keys that were copied in their place
-	searched                 atomic.Int64 // keys, for padding
+	searched                 atomic.Int64 // keys, for untold changes
 }
 
 // Run returns a summary, or an error unless the cluster holds all of the source.
@@ -100,36 +100,6 @@ func count(n int64, noun string) string {
 		noun += "s"
 	}
 	return humanize.Comma(n) + " " + noun
-}
-
-// prepare makes sure that the cluster is empty.
-func (j *job) prepare(ctx context.Context) error {
-	c, err := j.target.dial(ctx)
-	if err != nil {
-		return err
-	}
-	defer c.Close()
-	databases, err := j.target.databases(ctx)
-	if err != nil {
-		return err
-	}
-	if j.Replace {
-		return eachKey(c, databases, func(_ int, key []byte) error {
-			c.AddReplacement(key)
-			return nil
-		})
-	}
-	for _, database := range databases {
-		c.Select(database)
-		size, err := c.Call("DBSIZE")
-		if err != nil {
-			return err
-		}
-		if n := redisio.Int(size); n > 0 {
-			return fmt.Errorf("the cluster has %s in database %d: pass --replace to delete them first", count(n, "key"), database)
-		}
-	}
-	return nil
 }
 
 var errStopped = errors.New("stopped with only part of the data loaded: run it again with --replace")

@@ -37,8 +37,11 @@ func (j *job) replicate(stop context.Context) error {
 	if err != nil {
 		return fmt.Errorf("the source: %w", err)
 	}
-	if err := j.prepare(ctx); err != nil {
+	var replacing *replacement
+	if old, err := j.hasOldKeys(ctx); err != nil {
 		return err
+	} else if old {
+		replacing = newReplacement(len(primaries))
 	}
 	if !starting() {
 		return errStopped
@@ -46,7 +49,7 @@ func (j *job) replicate(stop context.Context) error {
 	w := &watcher{job: j, keys: primaries.Keys()}
 	marks, warnings := new(marks), &warnings{log: j.Log}
 	for _, p := range primaries {
-		w.shards = append(w.shards, &shard{job: j, slots: p.Slots, marks: marks, warnings: warnings, primary: p})
+		w.shards = append(w.shards, &shard{job: j, slots: p.Slots, marks: marks, warnings: warnings, replacement: replacing, primary: p})
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, s := range w.shards {
@@ -126,7 +129,7 @@ func (w *watcher) run(ctx, stop context.Context) error {
 		finished := !stopAt.IsZero() && !now.loading && !now.upTo.Before(stopAt)
 		if finished {
 			for _, s := range w.shards {
-				mended := s.finishPadding()
+				mended := s.finishUntold()
 				finished = finished && mended
 			}
 		}
@@ -185,9 +188,7 @@ func (s *shard) surveyed(p *redisio.Primary, began time.Time, now *standing) err
 				s.hangUp()
 			}
 		}
-		if s.padding == unpadded && mayHavePadded(s.primary.Counts, p.Counts) {
-			s.padding = maybePadded
-		}
+		s.untold.note(s.primary.Counts, p.Counts)
 		s.warnings.review(p.Counts, !p.Cluster && s.AsDatabase.Database == 0)
 		s.primary = *p
 	}

@@ -9,13 +9,14 @@ import (
 	"example.com/baton/internal/front/rdb"
 )
 
-// A mark says what of a key may ever have had a deadline, and whether its value may depend on an earlier length.
+// A mark says what of a key may ever have had a deadline, and how its value may differ from the source's.
 type mark uint32
 
 const (
 	mortal       mark = 1 << iota // the key, or all of its fields
 	mortalFields                  // any of its fields
-	measured                      // see padding.go
+	measured                      // see untold.go
+	counted                       // as a HyperLogLog, so its bytes may differ from the source's
 )
 
 // marks holds four bits for each key, in 128 MiB. A key that is not mortal cannot have expired, so it needs no probe, and if a
@@ -29,7 +30,7 @@ func (m *marks) place(database int, key []byte) (word *atomic.Uint32, shift uint
 
 func (m *marks) get(database int, key []byte) mark {
 	word, shift := m.place(database, key)
-	return mark(word.Load()>>shift) & (mortal | mortalFields | measured)
+	return mark(word.Load()>>shift) & (mortal | mortalFields | measured | counted)
 }
 
 func (m *marks) add(database int, key []byte, more mark) {

@@ -22,6 +22,7 @@ import (
 //   - One that arrives after its key has expired here. A Redis replica leaves expiry to its primary, but Baton does not. So an
 //     INCR just before the deadline would start again from 0, and a PERSIST would find nothing. Such a command is sent
 //     in a transaction behind a probe, which says whether the key was there. See marks for how most are spared that.
+//   - One that edits or reads the bytes of a HyperLogLog, which differ by server.
 //   - One that reads a stale key and writes another.
 //
 // A stale key's commands are passed over until its copy has been written. Copying on every write would be simpler, but
@@ -168,6 +169,7 @@ func (b *batch) write(name string, args, keys [][]byte, sendable bool) error {
 			}
 		}
 		sendable = sendable && b.stale.byID[id] == nil && !b.lacking[id] && b.misfit(b.database, key) == nil
+		sendable = sendable && (!editsBytes(name) || b.marks.get(b.database, key)&counted == 0)
 	}
 	st := step{name: name, end: b.offset, database: b.database, keys: keys}
 	if sendable && fits(args) && !countsFromNow(name, args) {
@@ -204,6 +206,10 @@ func hasOption(options [][]byte, names ...string) bool {
 	return slices.ContainsFunc(options, func(option []byte) bool {
 		return slices.ContainsFunc(names, func(name string) bool { return command.Is(option, name) })
 	})
+}
+
+func editsBytes(name string) bool {
+	return name == "append" || name == "setrange" || name == "setbit" || name == "bitfield" || name == "bitop"
 }
 
 func countsFromNow(name string, args [][]byte) bool {
@@ -300,6 +306,8 @@ func marksGiven(name string, args [][]byte) mark {
 		return mortal | mortalFields
 	case name == "append" || name == "bitop":
 		return measured
+	case name == "pfadd" || name == "pfmerge" || name == "pfcount":
+		return counted
 	}
 	return 0
 }
@@ -309,7 +317,7 @@ func (b *batch) settle() error {
 	if err := b.collect(); err != nil {
 		return err
 	}
-	if err := b.mendPadding(); err != nil {
+	if err := b.mendUntold(); err != nil {
 		return err
 	}
 	return b.copyStale()

@@ -40,9 +40,10 @@ type shard struct {
 	offset      int64  // the end of the last command that was sent or copied
 	database    int    // that the stream has selected
 	written     map[int]bool
+	replacement *replacement // nil unless the cluster still has its old keys
 	transaction *transaction // nil outside one
 	stale       staleKeys
-	searchedAt  int64               // the offset at the search for padding
+	searchedAt  int64               // the offset at the search for untold changes
 	lacking     map[keyID]bool      // keys that have been left out
 	keyRanges   map[string]keyRange // of the commands that Baton lacks
 	lastWrite   int64               // the offset of the last command that the import cannot take back
@@ -55,7 +56,8 @@ type shard struct {
 	primary   redisio.Primary
 	hangUp    func()
 	spool     *spool // of the latest link
-	padding   paddingState
+	untold    untold
+	search    searchState
 	whole     bool       // a snapshot has been loaded
 	appliedIn string     // the id of the stream
 	applied   int64      // the offset up to which the cluster has all of it
@@ -162,8 +164,8 @@ func (s *shard) noteApplied() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.applied = s.stale.wholeUpTo(s.offset)
-	if s.padding == mending && s.stale.wholeUpTo(math.MaxInt64) > s.searchedAt {
-		s.padding = mended
+	if s.search == mending && s.stale.wholeUpTo(math.MaxInt64) > s.searchedAt {
+		s.search = mended
 	}
 }
 
@@ -238,9 +240,15 @@ func (s *shard) loadSnapshot(ctx context.Context, in *bufio.Reader, addr string)
 	if err != nil {
 		return nil, sourceError{err}
 	}
+	held := emptySpool()
+	defer held.close()
+	sent, f, err := s.receive(ctx, cutOff{in}, held)
+	if err != nil {
+		return nil, err
+	}
 	// Older keys stay until the whole snapshot has come, in case the source is lost meanwhile.
 	s.forget(everyDatabase)
-	f, over, loaded := rdb.NewFile(cutOff{in}), len(s.written) > 0, map[uint64]struct{}{}
+	over, loaded := len(s.written) > 0, map[uint64]struct{}{}
 	err = s.load(ctx, f, over, func(k *rdb.Key) (redisio.Value, error) {
 		if k.Name != nil && !s.slots[resp.Slot(k.Name)] {
 			return nil, errResharding
@@ -257,7 +265,7 @@ func (s *shard) loadSnapshot(ctx context.Context, in *bufio.Reader, addr string)
 		return nil, err
 	}
 	s.database = s.AsDatabase.Of(max(f.StreamDatabase, 0))
-	stream := io.MultiReader(bytes.NewReader(f.Rest()), in)
+	stream := io.MultiReader(bytes.NewReader(sent.Rest()), in)
 	if mark, marked := strings.CutPrefix(head, "$EOF:"); marked {
 		if _, err := io.CopyN(io.Discard, stream, int64(len(mark))); err != nil {
 			return nil, sourceError{err}

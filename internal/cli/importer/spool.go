@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -17,7 +18,7 @@ type spool struct {
 	mu            sync.Mutex
 	changed       sync.Cond
 	files         []*os.File // which have no names; the first is being read
-	read, written int64      // only the draining goroutine changes written
+	read, written int64
 	woken         bool
 	err           error // that ended the writing
 }
@@ -25,14 +26,19 @@ type spool struct {
 // errSpool marks a failure of the disk, which a new link would not mend.
 var errSpool = errors.New("cannot keep the source's data in TMPDIR")
 
-// newSpool drains r until that fails. The reader then gets the same error, after all the bytes before it.
-func newSpool(r io.Reader) *spool {
+func emptySpool() *spool {
 	s := new(spool)
 	s.changed.L = &s.mu
+	return s
+}
+
+// newSpool drains r until that fails. The reader then gets the same error, after all the bytes before it.
+func newSpool(r io.Reader) *spool {
+	s := emptySpool()
 	go func() {
 		for buf := make([]byte, 256<<10); ; {
-			n, err := r.Read(buf[:min(int64(len(buf)), spoolFileBytes-s.written%spoolFileBytes)])
-			if !s.add(buf[:n], err) {
+			n, err := r.Read(buf)
+			if s.add(buf[:n], err) != nil {
 				return
 			}
 		}
@@ -40,19 +46,27 @@ func newSpool(r io.Reader) *spool {
 	return s
 }
 
-func (s *spool) add(b []byte, last error) (more bool) {
+func (s *spool) Write(b []byte) (int, error) {
+	if err := s.add(b, nil); err != nil {
+		return 0, err
+	}
+	return len(b), nil
+}
+
+// add returns the error that has ended the writing, if any has.
+func (s *spool) add(b []byte, last error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	defer s.changed.Signal()
-	if s.err != nil {
-		return false
-	}
-	if s.err = last; len(b) > 0 {
-		if err := s.write(b); err != nil {
+	for s.err == nil && len(b) > 0 {
+		n := min(int64(len(b)), spoolFileBytes-s.written%spoolFileBytes)
+		if err := s.write(b[:n]); err != nil {
 			s.err = fmt.Errorf("%w: %w", errSpool, err)
 		}
+		b = b[n:]
 	}
-	return s.err == nil
+	s.err = cmp.Or(s.err, last)
+	return s.err
 }
 
 func (s *spool) write(b []byte) error {

@@ -104,6 +104,20 @@ func (t *target) databases(ctx context.Context) ([]int, error) {
 	return slices.DeleteFunc(databases, func(n int) bool { return t.swap.Only && n != t.swap.Database }), nil
 }
 
+// withDatabases calls use with a connection, and the databases that have been used.
+func (t *target) withDatabases(ctx context.Context, use func(*redisio.Conn, []int) error) error {
+	c, err := t.dial(ctx)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	databases, err := t.databases(ctx)
+	if err != nil {
+		return err
+	}
+	return use(c, databases)
+}
+
 // checkWhole fails if a restore or a forced recovery may have given up some of what was written.
 func (t *target) checkWhole(ctx context.Context) error {
 	status, err := t.nodes.StatusOfAllDatabases(ctx)

@@ -136,6 +136,20 @@ func fetch(c *redisio.Conn, keys []keyID, has func(keyID) bool) (take func(keyID
 	}
 }
 
+// digestHere takes the outcome of a fetch.
+func (v *verifier) digestHere(ctx context.Context, key keyID, held redisio.Held, refusal error, now int64) (redisio.Digest, error) {
+	if !redisio.TooLargeToDump(refusal) {
+		d, err := redisio.DigestOfHeld(held, now)
+		return d, cmp.Or(refusal, err)
+	}
+	c, err := v.target.dial(ctx)
+	if err != nil {
+		return redisio.Digest{}, err
+	}
+	defer c.Close()
+	return c.DigestInPages(redisio.Key{Database: key.database, Name: []byte(key.name)}, now)
+}
+
 func (v *verifier) mayHave(key keyID) bool {
 	return slices.Contains(v.databases, key.database) && v.misfit(key.database, []byte(key.name)) == nil
 }
@@ -167,10 +181,7 @@ func (v *verifier) compareFile(ctx context.Context, place int, f *rdb.File) erro
 		take := fetch(c, keys, v.mayHave)
 		for i, key := range keys {
 			held, err := take(key)
-			if err != nil {
-				return err
-			}
-			here, err := redisio.DigestOfHeld(held, horizon)
+			here, err := v.digestHere(ctx, key, held, err, horizon)
 			if err != nil {
 				return err
 			}
@@ -271,7 +282,7 @@ func (v *verifier) compareListed(ctx context.Context, primaries redisio.Primarie
 					return err
 				}
 				for keys := range listed {
-					if err := v.compareKeys(&p, source, here, keys); err != nil {
+					if err := v.compareKeys(ctx, &p, source, here, keys); err != nil {
 						return err
 					}
 				}
@@ -282,7 +293,7 @@ func (v *verifier) compareListed(ctx context.Context, primaries redisio.Primarie
 	return group.Wait()
 }
 
-func (v *verifier) compareKeys(p *redisio.Primary, source, here *redisio.Conn, keys []keyID) error {
+func (v *verifier) compareKeys(ctx context.Context, p *redisio.Primary, source, here *redisio.Conn, keys []keyID) error {
 	how, slack := redisio.Fetch{Rough: p.Rough}, time.Duration(0)
 	if p.Rough {
 		slack = roughness
@@ -298,22 +309,16 @@ func (v *verifier) compareKeys(p *redisio.Primary, source, here *redisio.Conn, k
 		}
 		return next()
 	}
-	takes := [...]func(keyID) (redisio.Held, error){takeThere, takeHere}
 	for _, key := range keys {
-		var held [2]redisio.Held
-		var digests [2]redisio.Digest
-		var errs [4]error
-		for side, take := range takes {
-			held[side], errs[side] = take(key)
-		}
+		heldThere, err := takeThere(key)
+		heldHere, refusal := takeHere(key)
 		now := v.target.now().UnixMilli() // after both readings
-		for side := range held {
-			digests[side], errs[2+side] = redisio.DigestOfHeld(held[side], now)
-		}
-		if err := errors.Join(errs[:]...); err != nil {
+		theirs, errThere := redisio.DigestOfHeld(heldThere, now)
+		ours, errHere := v.digestHere(ctx, key, heldHere, refusal, now)
+		if err := errors.Join(err, errThere, errHere); err != nil {
 			return fmt.Errorf("compare %q: %w", clip(key.name), err)
 		}
-		v.judge(key, 0, redisio.Difference(digests[0], digests[1], slack))
+		v.judge(key, 0, redisio.Difference(theirs, ours, slack))
 	}
 	return nil
 }

@@ -28,7 +28,7 @@ type Digest struct {
 const lastFieldDeadline = 1<<46 - 1
 
 // DigestOf leaves out what is due by now.
-func DigestOf(v rdb.Value, deadline, now int64) (Digest, error) {
+func DigestOf(v Value, deadline, now int64) (Digest, error) {
 	var h xxhash.Digest
 	hash := func(name, value []byte, number uint64) uint64 {
 		var numbers [16]byte

@@ -143,13 +143,14 @@ func (w *Writer) addEntries(key []byte, entries []rdb.Item, standIns []timeline.
 	}
 }
 
-// comparableRow returns what two servers that have run the same commands agree on. Redis tells its replicas nothing of
-// a read that delivers nothing new, so that leaves out consumers, times and counts.
+// comparableRow leaves out what no command can give every server: times, and counts but for those of deliveries.
 func comparableRow(it rdb.Item) (_ rdb.Item, counts bool) {
 	r := it.Row()
 	if r.Kind == timeline.Entry {
 		return it, true
 	}
-	r.MaxDeleted, r.Count, r.SeenMs = timeline.ID{}, 0, 0
-	return rdb.RowItem(&r), r.Kind != timeline.Consumer && r.Kind != timeline.Owned
+	if r.MaxDeleted, r.SeenMs, r.ActiveMs = (timeline.ID{}), 0, 0; r.Kind != timeline.Pending {
+		r.Count = 0
+	}
+	return rdb.RowItem(&r), r.Kind != timeline.Owned
 }

@@ -50,6 +50,8 @@ type File struct {
 	StreamDatabase int
 	// Arriving has the slots that were on their way to the server. The file has only some of their keys.
 	Arriving Slots
+	// BaseOfLog says that the snapshot starts an append-only file, whose later writes are elsewhere.
+	BaseOfLog bool
 
 	d        decoder
 	database int
@@ -120,6 +122,8 @@ func (f *File) readFact(op byte) bool {
 		switch name, value := d.string(), d.string(); string(name) {
 		case "repl-stream-db":
 			f.StreamDatabase, _ = strconv.Atoi(string(value))
+		case "aof-base":
+			f.BaseOfLog = string(value) == "1"
 		case "cluster-asm-task":
 			f.Arriving = append(f.Arriving, arrivingInRedis(string(value))...)
 		}

@@ -1,0 +1,80 @@
+package importer
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync/atomic"
+
+	"example.com/baton/internal/cli/redisio"
+	"example.com/baton/internal/front/rdb"
+)
+
+// The cluster's keys may be a last copy. So --replace deletes none until every snapshot is at hand, and has been read to its end.
+
+// hasOldKeys fails if the cluster has keys that may not be replaced.
+func (j *job) hasOldKeys(ctx context.Context) (has bool, _ error) {
+	err := j.target.withDatabases(ctx, func(c *redisio.Conn, databases []int) error {
+		for _, database := range databases {
+			c.Select(database)
+			size, err := c.Call("DBSIZE")
+			if err != nil {
+				return err
+			}
+			n := redisio.Int(size)
+			if has = has || n > 0; has && !j.Replace {
+				return fmt.Errorf("the cluster has %s in database %d: pass --replace to delete them first", count(n, "key"), database)
+			}
+		}
+		return nil
+	})
+	return has, err
+}
+
+func (j *job) deleteOldKeys(ctx context.Context) error {
+	return j.target.withDatabases(ctx, func(c *redisio.Conn, databases []int) error {
+		return eachKey(c, databases, func(_ int, key []byte) error {
+			c.AddReplacement(key)
+			return nil
+		})
+	})
+}
+
+// A replacement is where the shards of a live source meet. The last to come deletes the old keys.
+type replacement struct {
+	awaited atomic.Int64
+	done    chan struct{}
+}
+
+func newReplacement(shards int) *replacement {
+	r := &replacement{done: make(chan struct{})}
+	r.awaited.Store(int64(shards))
+	return r
+}
+
+// receive returns the snapshot on a link, and the one to load. Those are the same unless there are old keys. Then it
+// moves the snapshot into held, and returns once they are gone.
+func (s *shard) receive(ctx context.Context, link io.Reader, held *spool) (sent, toLoad *rdb.File, _ error) {
+	if s.replacement == nil {
+		sent = rdb.NewFile(link)
+		return sent, sent, nil
+	}
+	sent = rdb.NewFile(io.TeeReader(link, held))
+	if _, err := checkSnapshot(sent); err != nil {
+		return nil, nil, err
+	}
+	_ = held.add(nil, io.EOF)
+	if s.replacement.awaited.Add(-1) == 0 {
+		if err := s.deleteOldKeys(ctx); err != nil {
+			return nil, nil, err
+		}
+		close(s.replacement.done)
+	}
+	select {
+	case <-s.replacement.done:
+		s.replacement = nil
+		return sent, rdb.NewFile(held), nil
+	case <-ctx.Done():
+		return nil, nil, ctx.Err()
+	}
+}
