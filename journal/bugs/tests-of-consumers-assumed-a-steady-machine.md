@@ -7,10 +7,8 @@
 | No failover comes unasked. At one, a direct client rightly gets `UNAVAILABLE` or `UNKNOWN`. go-redis also takes a closed connection for healthy if an `SMIGRATED` is unread on it. | A gateway, or `testcluster.PatientFlag` where no node is made to fail. |
 | Three writes fit into the expiry of 200,000 keys. That took only 3 to 5 writes' time, and 0 to 4 with slow syncs. | Longer keys, since the bytes of expiries are limited for each sync. 17 to 27 writes fit, and the test wants 8. With no limit on bytes or turns, none fits. |
 | A history within its budget means that no trim is coming. The journal may hold enough for another. | A restart with a large budget. |
-| An import keeps up with a load that no disk slows. With slow syncs it fell ever further behind. | None. Resting the load was tried and taken back, since it hid a limit of the import. |
+| An import keeps up with a load that no disk slows. With slow syncs it fell ever further behind. | None. Resting the load was tried and taken back, since it hid [a bug of the import](import-fell-behind-on-slow-disks.md). |
 | A load has begun when a timer that was set before it fires. | The outage is timed from when the load meets it, and the load ends after it. |
 | A port that the kernel chose stays free once it is closed. | Ports from below the kernel's range. |
 | A load is over once its last key shows. An import that is stopped before its sweep has ended rightly fails. | Wait until it follows again. |
 | A run of 100 ms sends something. | A run that sent nothing does not count. |
-
-**What remains.** With slow syncs and paused processes together, `TestImportFollowsWhatBatonCannotRun` once outlasted its 20 s even with that rest. The import then followed about 15 writes a second. The likely cause is that it waits for two syncs at each offset at which a copy falls due.

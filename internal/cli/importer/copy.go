@@ -19,8 +19,9 @@ import (
 const (
 	keysAtOnce = 256
 	// mostHeldBytes bounds the copies that wait for the stream, but for one key. Other stale keys are read later.
-	mostHeldBytes = 64 << 20
-	roomPause     = time.Second
+	mostHeldBytes  = 64 << 20
+	smallCopyBytes = 1 << 20
+	roomPause      = time.Second
 )
 
 // copyStale writes the copies that are due, and reads as many more as may be held.
@@ -104,6 +105,7 @@ func (s *shard) writeCopies(offset int64) error {
 		if err == nil {
 			s.copied.Add(int64(len(due)))
 			s.stale.pop(len(due))
+			s.copyRefused = false
 			return nil
 		}
 		if client.Code(err) != "OOM" || !strings.Contains(client.Message(err), "disk") || time.Now().After(giveUpAt) {
@@ -115,6 +117,51 @@ func (s *shard) writeCopies(offset int64) error {
 		time.Sleep(roomPause)
 	}
 }
+
+// catchUpCopies sends the copies from before the command that is being added. One that takes a single command joins
+// the batch, since copies fall due at many offsets, and a wait for the disks at each would put the import ever further behind.
+func (b *batch) catchUpCopies() error {
+	for _, key := range b.stale.due(b.offset - 1)[b.copies:] {
+		t := &trial{asides: b.asides}
+		small := !b.copyRefused && len(key.copy.Payload) <= smallCopyBytes
+		if small {
+			if err := b.putOrLack(&redisio.Writer{To: t, Stage: t}, key); err != nil {
+				return err
+			}
+		}
+		if !small || t.Len() > 1 {
+			if err := b.collect(); err != nil {
+				return err
+			}
+			return b.writeCopies(b.offset - 1)
+		}
+		b.to.AddAll(&t.Queue)
+		key.sent, b.copies, b.steps = true, b.copies+1, append(b.steps, step{isCopy: true, replies: t.Len()})
+	}
+	return nil
+}
+
+// noteCopy takes the outcome of the batch's oldest copy. Commands have followed one that was refused, so it is read again.
+func (b *batch) noteCopy(refusal error) {
+	switch {
+	case b.copies == 0: // since an earlier refusal
+	case refusal != nil:
+		b.stale.rewind(b.offset)
+		b.copies, b.copyRefused = 0, true
+	default:
+		b.stale.pop(1)
+		b.copied.Add(1)
+		b.copies--
+	}
+}
+
+// A trial takes the commands of a copy, and sends none.
+type trial struct {
+	redisio.Queue
+	asides
+}
+
+func (*trial) Commit(add func()) { add() }
 
 // asides names the keys under which a run builds large values. It is the run's id.
 type asides string
@@ -158,17 +205,24 @@ func (s *shard) putAll(keys []*staleKey) error {
 	l := &lane{Conn: s.to, asides: s.asides}
 	w := redisio.Writer{To: l, Stage: l}
 	for _, key := range keys {
-		switch err := s.put(&w, key.keyID, *key.copy); {
-		case isUnsupported(err):
-			s.lack(key.keyID, err)
-		case err != nil:
-			return fmt.Errorf("copy %q: %w", clip(key.name), err)
-		default:
-			s.unlack(key.keyID)
+		if err := s.putOrLack(&w, key); err != nil {
+			return err
 		}
 	}
 	l.finish()
 	return l.err
+}
+
+func (s *shard) putOrLack(w *redisio.Writer, key *staleKey) error {
+	switch err := s.put(w, key.keyID, *key.copy); {
+	case isUnsupported(err):
+		s.lack(key.keyID, err)
+	case err != nil:
+		return fmt.Errorf("copy %q: %w", clip(key.name), err)
+	default:
+		s.unlack(key.keyID)
+	}
+	return nil
 }
 
 func (s *shard) put(w *redisio.Writer, key keyID, held redisio.Held) error {

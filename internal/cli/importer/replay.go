@@ -32,7 +32,8 @@ import (
 // A batch is the commands that have been queued for the cluster, and whose outcome is not known yet.
 type batch struct {
 	*shard
-	steps []step
+	steps  []step
+	copies int // among those
 }
 
 type step struct {
@@ -42,6 +43,7 @@ type step struct {
 	keys     [][]byte
 	replies  int // that it is owed; 0 if it was not sent
 	probes   int // how many of its transaction's replies come before its own
+	isCopy   bool
 }
 
 // addKeyless reports whether a command is one of those that are known to name no key.
@@ -162,13 +164,15 @@ func (b *batch) destination(name string, args [][]byte) (to keyID, crosses bool)
 func (b *batch) write(name string, args, keys [][]byte, sendable bool) error {
 	b.noteSlots(name, keys)
 	for _, key := range keys {
-		id := keyID{b.database, string(key)}
-		if k := b.stale.byID[id]; k != nil && k.copy != nil && k.copy.Offset < b.offset {
+		if k := b.stale.byID[keyID{b.database, string(key)}]; k != nil && !k.sent && k.copy != nil && k.copy.Offset < b.offset {
 			if err := b.catchUpCopies(); err != nil {
 				return err
 			}
 		}
-		sendable = sendable && b.stale.byID[id] == nil && !b.lacking[id] && b.misfit(b.database, key) == nil
+	}
+	for _, key := range keys {
+		id := keyID{b.database, string(key)}
+		sendable = sendable && !b.stale.blocks(id) && !b.lacking[id] && b.misfit(b.database, key) == nil
 		sendable = sendable && (!editsBytes(name) || b.marks.get(b.database, key)&counted == 0)
 	}
 	st := step{name: name, end: b.offset, database: b.database, keys: keys}
@@ -177,17 +181,6 @@ func (b *batch) write(name string, args, keys [][]byte, sendable bool) error {
 	}
 	b.steps = append(b.steps, st)
 	return nil
-}
-
-// catchUpCopies writes the copies from before the command that is being added.
-func (b *batch) catchUpCopies() error {
-	if len(b.stale.due(b.offset-1)) == 0 {
-		return nil
-	}
-	if err := b.collect(); err != nil {
-		return err
-	}
-	return b.writeCopies(b.offset - 1)
 }
 
 // fits reports whether a command is within the limits past which the connection would be closed.
@@ -333,6 +326,10 @@ func (b *batch) collect() error {
 		reply, err := b.to.Replies(st.replies)
 		if b.to.Err() != nil {
 			return fmt.Errorf("write to the cluster: %w", b.to.Err())
+		}
+		if st.isCopy {
+			b.noteCopy(err)
+			continue
 		}
 		stale := st.replies == 0 || err != nil || slices.ContainsFunc(redisio.Items(reply)[:min(st.probes, len(redisio.Items(reply)))], isMissing)
 		for _, key := range st.keys {

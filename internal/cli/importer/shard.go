@@ -43,6 +43,7 @@ type shard struct {
 	replacement *replacement // nil unless the cluster still has its old keys
 	transaction *transaction // nil outside one
 	stale       staleKeys
+	copyRefused bool                // so the next are waited for, which tells a full disk from other refusals
 	searchedAt  int64               // the offset at the search for untold changes
 	lacking     map[keyID]bool      // keys that have been left out
 	keyRanges   map[string]keyRange // of the commands that Baton lacks

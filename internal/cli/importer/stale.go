@@ -2,6 +2,7 @@ package importer
 
 import (
 	"slices"
+	"sort"
 
 	"example.com/baton/internal/cli/redisio"
 )
@@ -11,6 +12,7 @@ type staleKey struct {
 	keyID
 	since int64         // the cluster has its writes up to this offset
 	copy  *redisio.Held // nil until it has been read
+	sent  bool          // the copy is in the batch, so later commands may follow it
 }
 
 // staleKeys is a queue. Keys are read in its order, so both their since and their copies' offsets rise along it.
@@ -32,6 +34,9 @@ func (q *staleKeys) add(key keyID, since int64) {
 	q.queue = append(q.queue, q.byID[key])
 }
 
+// blocks reports whether a key's commands must be passed over.
+func (q *staleKeys) blocks(key keyID) bool { return q.byID[key] != nil && !q.byID[key].sent }
+
 // unread returns the first keys that have no copy.
 func (q *staleKeys) unread(most int) (keys []keyID) {
 	for _, k := range q.queue[q.copies:min(q.copies+most, len(q.queue))] {
@@ -48,11 +53,7 @@ func (q *staleKeys) hold(held redisio.Held) {
 
 // due returns the keys whose copies are from no later than an offset.
 func (q *staleKeys) due(offset int64) []*staleKey {
-	n := 0
-	for n < q.copies && q.queue[n].copy.Offset <= offset {
-		n++
-	}
-	return q.queue[:n]
+	return q.queue[:sort.Search(q.copies, func(i int) bool { return q.queue[i].copy.Offset > offset })]
 }
 
 // pop removes the first n keys, whose copies have been written.
@@ -84,7 +85,7 @@ func (q *staleKeys) unlist(k *staleKey) {
 // rewind is for a stream that resumes at an offset. It may lead elsewhere than before, so all copies are read again.
 func (q *staleKeys) rewind(offset int64) {
 	for _, k := range q.queue {
-		k.since, k.copy = min(k.since, offset), nil
+		k.since, k.copy, k.sent = min(k.since, offset), nil, false
 	}
 	q.copies, q.bytes = 0, 0
 }

@@ -95,6 +95,9 @@ func (q *Queue) Add(name string, args ...[]byte) {
 // Reset empties the queue, and keeps its memory.
 func (q *Queue) Reset() { q.out.Buf, q.commands = q.out.Buf[:0], 0 }
 
+// Len counts the commands.
+func (q *Queue) Len() int { return q.commands }
+
 // Bytes returns the size of the commands.
 func (q *Queue) Bytes() int { return len(q.out.Buf) }
 
@@ -107,9 +110,14 @@ func (c *Conn) Add(name string, args ...[]byte) {
 // AddTransaction queues some commands between MULTI and EXEC.
 func (c *Conn) AddTransaction(q *Queue) {
 	c.Add("MULTI")
+	c.AddAll(q)
+	c.Add("EXEC")
+}
+
+// AddAll queues some commands.
+func (c *Conn) AddAll(q *Queue) {
 	c.queue.out.Raw(q.out.Buf)
 	c.owed = append(c.owed, make([]bool, q.commands)...)
-	c.Add("EXEC")
 }
 
 // Unsent returns the size of the queue.

@@ -20,6 +20,7 @@ const (
 
 	// PartItems and partBytes: one command carries at most this much of a collection, unless one item is larger. Lua unpacks only 8,000 arguments.
 	PartItems, partBytes = 1000, 1 << 20
+	stagedPartItems      = 50 * PartItems
 	// MaxCommandBytes is safely under what a gateway takes.
 	MaxCommandBytes = 31 << 20
 	// MaxClockLead is how far a copy's clock may be ahead of its original's. Deadlines travel as times of day.
@@ -177,10 +178,13 @@ func (w *Writer) Put(key []byte, v Value, deadline int64) error {
 		w.Grow(parts.name, t, w.items)
 		w.items, w.bytes = w.items[:0], 0
 	}
-	timed := false
+	timed, mostItems := false, PartItems
+	if w.Stage != nil { // where a value in parts costs a wait
+		mostItems = stagedPartItems
+	}
 	err := v.Each(func(it rdb.Item) bool {
 		size := len(it.Name) + len(it.Value)
-		if len(w.items) == PartItems || len(w.items) > 0 && w.bytes+size > partBytes {
+		if len(w.items) == mostItems || len(w.items) > 0 && w.bytes+size > partBytes {
 			nextPart()
 		}
 		w.items, w.bytes, timed = append(w.items, it), w.bytes+size, timed || it.Deadline != 0
