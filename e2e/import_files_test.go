@@ -68,7 +68,7 @@ func TestImportFromFiles(t *testing.T) {
 		`"set words": it has 21 items there`:       {"SADD", "set words", "more"},
 		`"list many": the values differ`:           {"LMOVE", "list many", "list many", "LEFT", "RIGHT"},
 		`"zset many": the values differ`:           {"ZADD", "zset many", 5, "0"},
-		`"stream": it has 6 items there`:           {"XACK", "stream", "g", "1-1"},
+		`"stream": it has 7 items there`:           {"XACK", "stream", "g", "1-1"},
 		`"timed many": the deadlines of its field`: {"HPERSIST", "timed many", "FIELDS", 1, "1"},
 	}
 	for _, command := range spoilers {
