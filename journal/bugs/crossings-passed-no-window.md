@@ -6,8 +6,8 @@
 
 **Cause.** They started at once however many were waiting, and were sent however little time they had left.
 
-**Fix.** Those of one home share a window, under the usual rules of overload. One that is unanswered with a twelfth of its timeout left has its number skipped, and is refused. A petition leaves its lender's line after 0.5 s, and its home asks again only if it has not been skipped: loans for skipped ones had kept a key busy for seconds.
+**Fix.** Those of one home share a window, under the usual rules of overload. One that is unanswered with a sixteenth of its timeout left has its number skipped, and is refused. A petition leaves its lender's line after 0.5 s, and its home asks again only if it has not been skipped: loans for skipped ones had kept a key busy for seconds.
 
 **Test.** `TestASurgeOfCrossingsLeavesNoneInDoubt`. The tester's load now has 6,961 served, and none in doubt.
 
-**Cost.** A worker has about 256 under way for one home, where it had up to 512. One that could have committed in the last twelfth of its timeout is refused.
+**Cost.** A worker has about 256 under way for one home, where it had up to 512. One that could have committed in the last sixteenth of its timeout is refused.

@@ -65,7 +65,7 @@ func (c *client) dueIn(q *queue) host.Instant {
 
 func (c *client) putOff(due host.Instant, worked time.Duration, q *queue) host.Instant {
 	since := c.turnAt
-	if q != nil {
+	if q != nil && !q.isLane() { // a crossing starts only once those before it are answered
 		since = min(since, q.answeredAt)
 	}
 	return max(due, min(due.Add(c.worked-worked), since.Add(c.worker.cfg.Timeout)))

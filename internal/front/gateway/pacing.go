@@ -21,7 +21,7 @@ const (
 )
 
 // takeBackTime is how much of the timeout is kept for taking one back.
-func (w *worker) takeBackTime() time.Duration { return w.cfg.Timeout / 12 }
+func (w *worker) takeBackTime() time.Duration { return w.cfg.Timeout / 16 }
 
 // silent reports whether a partition's queue has long waited for an answer.
 func (q *queue) silent() bool {
