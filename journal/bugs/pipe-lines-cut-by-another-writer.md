@@ -9,7 +9,7 @@ And under `sudo -u`, a plain `SIGTERM` cut such a line, which the next run's fir
 
 **Fix.** Every write takes the lock. Where the pipe cannot be opened again, the lock is an abstract socket that is named after it, and `cat` inherits that.
 
-**What remains.** The two kinds of lock do not exclude each other, so the writers of one pipe must be one user.
+[A later fix](pipe-lines-cut-without-a-shell.md) has every writer take both.
 
 **Test.** `TestTwoWritersToOnePipeCutNoLine`, `TestALineLongerThanAnotherUsersPipeOutlivesItsRun`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The pattern has the database. A line that does not fit is put in a temporary file and written by `cat`, in a process group of its own. That holds a lock on the pipe, for which the next run waits. It ignores the signals with which a service manager stops all of a service's processes.
 
-**What remains.** The line can still be cut if `cat` gets `SIGKILL` too, or cannot be started: without Linux, a temporary folder, `sh` or that program.
+**What remains.** The line can still be cut if `cat` gets `SIGKILL` too, or cannot be started: without Linux or a temporary folder. [Baton itself](pipe-lines-cut-without-a-shell.md) now stands in for `cat`.
 Only a pipe that holds the whole line would close that. We asked for one of 8 MiB, and Linux refused: above `fs.pipe-max-size` it takes `CAP_SYS_RESOURCE`.
 
 **Test.** `TestEveryCutOfATextLineIsKnownAsTorn`, `TestALineLongerThanAPipeOutlivesItsRun`.

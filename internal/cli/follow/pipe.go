@@ -4,12 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
-	"os/exec"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -29,11 +26,11 @@ type pipe struct {
 func (p *pipe) untaken() (int, error) { return unread(p.file, pipeUnread) }
 
 func (p *pipe) writeSome(ctx context.Context, lines []byte) (int, error) {
-	var name *os.File
 	twin, err := p.lockedTwin(ctx)
 	if err != nil {
-		twin, name = nil, lockByName(ctx, p.file)
+		twin = nil
 	}
+	name := lockByName(ctx, p.file) // other users can take only this, and other network namespaces share only the twin's
 	defer twin.Close()
 	defer name.Close()
 	if ctx.Err() != nil {
@@ -89,7 +86,7 @@ func (p *pipe) lockedTwin(ctx context.Context) (twin *os.File, err error) {
 
 // writeAside writes the line itself only if no process can be started for it.
 func (p *pipe) writeAside(line []byte, twin, name *os.File) (int, error) {
-	writer, err := p.startWriter(line, twin, name)
+	writer, err := startWriter(line, cmp.Or(twin, p.file), name)
 	if err != nil {
 		return p.file.Write(line)
 	}
@@ -97,37 +94,4 @@ func (p *pipe) writeAside(line []byte, twin, name *os.File) (int, error) {
 		return 0, fmt.Errorf("write a line of %d bytes: %w", len(line), err)
 	}
 	return len(line), nil
-}
-
-// startWriter passes on whichever lock is held.
-func (p *pipe) startWriter(line []byte, twin, name *os.File) (*exec.Cmd, error) {
-	if twin == nil && (name == nil || !blocks(p.file)) {
-		return nil, errors.ErrUnsupported
-	}
-	cat, err := exec.LookPath("/bin/cat")
-	if err != nil {
-		return nil, err
-	}
-	spool, err := os.CreateTemp("", "baton-line-")
-	if err != nil {
-		return nil, err
-	}
-	defer spool.Close()
-	if err := os.Remove(spool.Name()); err != nil {
-		return nil, err
-	}
-	if _, err := spool.WriteAt(line, 0); err != nil {
-		return nil, err
-	}
-	writer := exec.Command(shell, "-c", `trap '' HUP INT TERM; exec "$0"`, cat) // a service manager signals every process
-	writer.Stdin, writer.Stdout, writer.SysProcAttr = spool, cmp.Or(twin, p.file), &syscall.SysProcAttr{Setpgid: true}
-	writer.ExtraFiles = []*os.File{name}
-	return writer, writer.Start()
-}
-
-// blocks reports whether a write waits for room, as cat needs.
-func blocks(file *os.File) bool {
-	var flags int
-	err := control(file, func(fd int) (err error) { flags, err = unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0); return err })
-	return err == nil && flags&unix.O_NONBLOCK == 0
 }

@@ -32,8 +32,7 @@ func growPipe(fd int) (int, error) {
 	return capacity, err
 }
 
-// lockByName is for a pipe that another user has made, and that so cannot be opened again. It waits until it can bind an
-// abstract socket that is named after the pipe. It returns that socket, or nil.
+// lockByName waits until it can bind an abstract socket that is named after a pipe. It returns that socket, or nil.
 func lockByName(ctx context.Context, pipe *os.File) *os.File {
 	var stat unix.Stat_t
 	if control(pipe, func(fd int) error { return unix.Fstat(fd, &stat) }) != nil {
