@@ -52,6 +52,9 @@ func (s *Status) PlanUpgrade() *Upgrade {
 	}
 	if len(oldNodes) == 0 { // an old node drops what a gateway says of levels
 		for _, g := range s.Gateways {
+			if g.User != "" {
+				g.Name += " (user " + g.User + ")"
+			}
 			judge(g.Name, g.Program, &oldGateways)
 		}
 	}

@@ -67,6 +67,8 @@ type Gateway struct {
 	// Name is the address that its links come from, with the port that its clients use.
 	// A sidecar's own address would be that of every other.
 	Name string `json:"name"`
+	// User is that of the link which brought the report, if it has logged in. Any user can send one.
+	User string `json:"user,omitempty"`
 	Program
 	Uptime int64 `json:"uptime"` // in seconds
 

@@ -64,7 +64,10 @@ func (s *session) batonGateway(args [][]byte) bool {
 	}
 	from, _, _ := net.SplitHostPort(s.Client.Addr)
 	_, port, _ := net.SplitHostPort(report.Name)
-	report.Name = net.JoinHostPort(from, port)
+	report.Name, report.User = net.JoinHostPort(from, port), ""
+	if l := s.Client.Labels(); l.LoggedIn {
+		report.User = l.User
+	}
 	s.giveFigures(gateway.Figures{Totals: s.Env.Totals(), Stopped: s.Env.Controller() == 0})
 	s.srv.gatewaysMu.Lock()
 	defer s.srv.gatewaysMu.Unlock()
