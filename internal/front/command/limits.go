@@ -95,6 +95,9 @@ func (cl *Client) Confine(ceiling auth.Grant, users auth.Users) {
 	cl.setGrant(users.GrantOf(cl.Labels().User))
 }
 
+// Confined reports whether Confine has been called.
+func (cl *Client) Confined() bool { return cl.ceiling != nil }
+
 func (cl *Client) setGrant(ofUser auth.Grant) {
 	if cl.Grant = ofUser; cl.ceiling != nil {
 		cl.Grant = ofUser.Within(*cl.ceiling)

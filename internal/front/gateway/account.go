@@ -6,6 +6,7 @@ import (
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/format"
+	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
@@ -28,6 +29,8 @@ type account struct {
 	links     []*link
 	listener  *listener // nil until a client subscribes
 	trouble   error     // what last went wrong with one of them
+	// lesserGrants has those of the actives if each grants the user less than the gateway does, and is otherwise nil.
+	lesserGrants []auth.Grant
 
 	clusterID string // whose map it has
 	version   uint64
@@ -50,7 +53,10 @@ func (a *account) join() {
 	if a.clients, a.dismissed = a.clients+1, false; a.clients == 1 {
 		a.seek()
 		for _, l := range a.links {
-			if l.socket == nil {
+			if l.socket == nil && l.grant != nil { // the refusal may be long past
+				l.setGrant(nil)
+				l.hurry()
+			} else if l.socket == nil {
 				l.task.Post()
 			}
 		}
@@ -156,6 +162,7 @@ func (a *account) learn(from *link, reply []byte) error {
 	if fresh {
 		a.level = news.level.OrOldest()
 		a.shareNodes()
+		a.reviewGrants()
 	}
 	if sendOldestFirst(ready); moved {
 		a.hurryWrites()

@@ -113,6 +113,7 @@ func (l *link) identify(reply []byte) error {
 	a.enter(id.Cluster)
 	l.identified = true
 	l.command("CLIENT", "SETINFO", "LIB-VER", once.LevelLabel(format.Latest))
+	l.confine()
 	l.follow()
 	return nil
 }

@@ -13,10 +13,15 @@ func (l *link) noteConfinable(identity []byte) {
 	l.confinable = bytes.Contains(identity, []byte("\r\nconfines\r\n"))
 }
 
-// confine comes before the link's first request, and follows each reload.
+// passesLoginOn reports whether the links log in as the clients have.
+func (a *account) passesLoginOn() bool {
+	return !a.inNode && a.cfg.LinkPassword == nil && a.password != ""
+}
+
+// confine comes before the link asks for the map, and follows each reload.
 func (l *link) confine() {
 	a := l.account
-	if !l.identified || !l.confinable || a.inNode || a.cfg.LinkPassword != nil || a.password == "" {
+	if !l.identified || !l.confinable || !a.passesLoginOn() {
 		return
 	}
 	// A user who is gone has no clients, and its link is only waiting for replies.

@@ -6,8 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/node"
 )
 
 func newWorldOf(t *testing.T, usersFile string) *world {
@@ -49,5 +52,80 @@ func TestAUsersNamesAreNotThoseOfAUserWithAShorterName(t *testing.T) {
 		if reply := c.send("CHANGES.FORGET 0 " + request[1]).next(); strings.HasPrefix(reply.Text, "NOPERM") != refused {
 			t.Errorf("%v got %v", request, reply)
 		}
+	}
+}
+
+// newSplitWorld returns a world whose gateway keeps its users, and a function that reloads the nodes with others.
+func newSplitWorld(t *testing.T, atGateway string) (w *world, reloadNodes func(usersFile string)) {
+	w = newWorldOf(t, "root all toor\n"+atGateway)
+	onNodes := w.config.Users()
+	w.config.Users = func() auth.Users { return onNodes }
+	w.restartAll()
+	w.settle()
+	return w, func(usersFile string) {
+		onNodes = must(auth.ParseUsers("root all toor\n" + usersFile))
+		for i, m := range w.machines {
+			m.Process().Go(func() { w.nodes[i].Reconfigure(node.Limits{MemoryLimit: 1 << 30, MaxConnections: 100}) })
+		}
+		w.pass(300 * ms)
+	}
+}
+
+const narrowShop, wideShop = "shop data pw prefix=cart:", "shop data pw prefix=cart: prefix=seat:"
+
+func TestAChannelThatTheNodesWithholdIsRefused(t *testing.T) {
+	w, reloadNodes := newSplitWorld(t, wideShop)
+	reloadNodes(narrowShop)
+	c := w.dial().says("AUTH shop pw", "+OK", "SUBSCRIBE seat:freed", "-NOPERM…", "SUBSCRIBE cart:paid", "*[…")
+	reloadNodes(wideShop)
+	c.says("SUBSCRIBE seat:freed", "*[…")
+	w.dial().says("AUTH root toor", "+OK", "PUBLISH seat:freed 1", ":1")
+	c.expect(message("seat:freed", "1"))
+}
+
+func TestASubscriberIsClosedWhenTheNodesBeginToWithholdItsMessages(t *testing.T) {
+	w, reloadNodes := newSplitWorld(t, wideShop)
+	subscribe := func(command string) *conn { return w.dial().says("AUTH shop pw", "+OK", command, "*[…") }
+	losers := []*conn{subscribe("SUBSCRIBE seat:freed"), subscribe("PSUBSCRIBE *"), subscribe("SUBSCRIBE __keyevent@0__:set")}
+	kept := subscribe("SUBSCRIBE cart:paid")
+	reloadNodes(narrowShop)
+	for _, c := range losers {
+		c.expectEnd()
+	}
+	later := subscribe("PSUBSCRIBE *")
+	w.restartAll()
+	w.settle()
+	w.dial().says("AUTH root toor", "+OK", "PUBLISH cart:paid 1", ":2")
+	kept.expect(message("cart:paid", "1"))
+	later.expect(`*[$"pmessage"…`)
+	reloadNodes("shop streams pw")
+	kept.expectEnd()
+}
+
+func TestAUserWhomTheNodesGrantNothingIsToldSo(t *testing.T) {
+	for name, onNodes := range map[string]string{"removed": "", "nothing in common": "shop data pw prefix=other:"} {
+		t.Run(name, func(t *testing.T) {
+			w, reloadNodes := newSplitWorld(t, narrowShop)
+			login := func() *conn { return w.dial().says("AUTH shop pw", "+OK") }
+			subscriber, popper := login().says("SUBSCRIBE cart:paid", "*[…"), login().blocks("BLPOP cart:jobs 0")
+			reloadNodes(onNodes)
+			subscriber.expectEnd()
+			popper.expect("N").expectEnd()
+			reloadNodes(narrowShop)
+			login().says("SET cart:1 a", "+OK")
+		})
+	}
+}
+
+func TestAReportThatHoldsUpAnUpgradeNamesItsUser(t *testing.T) {
+	t.Parallel()
+	users := must(auth.ParseUsers("guest read pw"))
+	w := newWorldAt(t, gateway.Config{Users: func() auth.Users { return users }}, format.Oldest)
+	for _, m := range w.machines {
+		w.dialFrom(w.clients, m.Name()+":7000").says("AUTH guest pw", "+OK", `BATON GATEWAY {"id":"1","name":"x:1","user":"other"}`, "+…")
+	}
+	w.pass(2 * time.Second)
+	if left := w.ask(admin.Request{Op: admin.OpStatus}).(*admin.Status).Upgrade.Left; len(left) != 1 || !strings.Contains(left[0], "(user guest)") {
+		t.Errorf("left to do: %q", left)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	public "example.com/baton/client"
+	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
@@ -56,7 +57,8 @@ type link struct {
 	// greeted says that the node has taken the login, identified that it is of the gateway's cluster,
 	// and up that it has also answered the request for its map.
 	up, greeted, identified bool
-	confinable              bool // see confine.go
+	confinable              bool        // see confine.go
+	grant                   *auth.Grant // the node's, or nil if that is not known (granted.go)
 
 	congested bool // a queue had to stop sending, because out was full
 	flying    int
@@ -189,6 +191,7 @@ func (l *link) fail(why error) {
 		l.demand = unasked
 	}
 	a.listener.lostLink(l)
+	l.loseGrant(why)
 	if followed {
 		a.lostFollower()
 	}
@@ -389,9 +392,9 @@ func (l *link) hear(input []byte) (n int, err error) {
 		}
 		l.comeUp()
 	case first.Kind == '-' && !l.greeted:
-		return 0, fmt.Errorf("%w: %.200q", errNoLogin, first.Text)
+		return 0, fmt.Errorf("%w: %w", errNoLogin, nodesError(first.Text))
 	case first.Kind == '-':
-		return 0, fmt.Errorf("the node answers %.200q", first.Text)
+		return 0, fmt.Errorf("the node answers %w", nodesError(first.Text))
 	case isTotals(first):
 		err = l.hearTotals(first.Text)
 	case !l.greeted:
@@ -404,11 +407,12 @@ func (l *link) hear(input []byte) (n int, err error) {
 	case first.Kind == '%' && !l.identified:
 		l.noteConfinable(reply)
 		err = l.identify(reply)
-		l.confine()
 	case first.Kind == '%':
 		if err = l.account.learn(l, reply); err == nil {
 			l.comeUp()
 		}
+	case bytes.HasPrefix(reply, []byte(once.Granted)):
+		err = l.hearGrant(reply)
 	case string(reply) == once.Revoked:
 		l.account.dismiss()
 	case first.Kind == '>' && l.account.listener.take(l, reply):

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/format"
+	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/platform/host"
@@ -51,6 +52,8 @@ type feed struct {
 	link *link   // that it is read over, or nil
 	tag  uint64  // of its LISTEN.FROM there, or 0
 	open bool    // the node has answered under that tag
+
+	grant *auth.Grant // of the last node that it was read from
 
 	standbys []*link // to the nodes that have a copy of its partition (standby.go)
 	vouched  []*link // those that its link's node has heard to know its topics
@@ -184,6 +187,7 @@ func (l *listener) run() {
 		if f.owed = f.owed || refresh; f.link != q.link {
 			l.leave(p)
 		}
+		l.mindGrant(f, q.link.grant)
 		l.briefStandbys(f)
 		switch l.task.RunBy(l.refreshAt); {
 		case q.unused() && a.followsMap(): // whatever it comes to hold is new, unless the map is old
@@ -298,9 +302,13 @@ func (f *feed) answer(ask uint64) {
 func (l *listener) lose(f *feed) {
 	f.branch, f.place, f.rewinding = 0, pubsub.Place{}, rewinding{}
 	for _, t := range append(inOrder(f.topics), inOrder(l.wide)...) {
-		for _, m := range l.index.Find(t).Members {
-			m.Holder.Mailbox.Break()
-		}
+		l.breakSubscribers(t)
+	}
+}
+
+func (l *listener) breakSubscribers(t pubsub.Topic) {
+	for _, m := range l.index.Find(t).Members {
+		m.Holder.Mailbox.Break()
 	}
 }
 

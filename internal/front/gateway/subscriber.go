@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -102,7 +103,7 @@ func (s *Subscriber) start(what Change) {
 		c.topics = slices.DeleteFunc(inOrder(s.topics), func(t pubsub.Topic) bool { return t.Kind != c.kind })
 	}
 	for _, t := range c.topics {
-		if why := t.Refusal(c.limits); why != "" && !c.ends {
+		if why := cmp.Or(t.Refusal(c.limits), l.withheld(t)); why != "" && !c.ends {
 			c.end(why)
 			return
 		}

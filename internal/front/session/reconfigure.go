@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"example.com/baton/internal/front/auth"
+	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/front/resp"
 )
 
 func (srv *Server) users() auth.Users {
@@ -43,6 +45,7 @@ func (s *session) regrant() {
 		default:
 			s.Client.Regrant(users)
 			s.ear.Relimit()
+			s.unasked = s.appendGrant(s.unasked, users)
 			s.Task.Post() // to mind the new idleTimeout
 		}
 	})
@@ -61,11 +64,22 @@ func (s *session) batonConfine(args [][]byte) bool {
 	case !s.Client.Labels().LoggedIn:
 		s.Out.Error("ERR only a connection that has logged in can be confined")
 	case users.GrantOf(s.Client.Labels().User).Within(ceiling).Rights == 0:
-		s.Out.Error("NOPERM this node and the gateway grant the user nothing in common: give them the same users")
+		s.Out.Error(once.NothingInCommon)
 	default:
 		s.Client.Confine(ceiling, users)
 		s.ear.Relimit()
+		s.Out.Buf = s.appendGrant(s.Out.Buf, users)
 		s.Out.OK()
 	}
 	return true
+}
+
+// appendGrant adds the push that tells a confined link what this node grants its user.
+func (s *session) appendGrant(b []byte, users auth.Users) []byte {
+	if !s.Client.Confined() || !s.Out.Resp3() {
+		return b
+	}
+	w := resp.Writer{Buf: append(b, once.Granted...)}
+	w.Strings(users.GrantOf(s.Client.Labels().User).Words()...)
+	return w.Buf
 }
