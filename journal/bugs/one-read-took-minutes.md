@@ -14,4 +14,4 @@ That tester also showed that a consumer which paused for 15 s under 1,500 `SETBI
 
 **Tests.** `TestADefaultConsumerCatchesUpWithSingleWritesToManyBitmaps`, `TestAStringIsRecalledAfterAFlushAndAShorterOneOfItsName`, `TestADefaultConsumerGetsPastManyBitmapsThatHaveSinceBeenReplaced`, and `TestManyStringsAreRecalledInAFewReadings`, which counts the bytes read.
 
-**Cost.** Not measured. A search is still not cancelled when its connection closes, and can read about 1 GiB and a snapshot.
+**Cost.** Not measured. A search can read about 1 GiB and a snapshot, so a long one [runs apart from its batch](a-recall-outlived-its-client.md).

@@ -34,6 +34,7 @@ const (
 
 // reader is a connection's streams. It holds their positions, and no changes.
 type reader struct {
+	x         *exec.Executor
 	disk      host.Disk
 	ready     *partition.Ready[*partition.Stream]
 	woken     []*partition.Stream
@@ -46,6 +47,7 @@ type reader struct {
 	// recalledBytes is the size of the feeds' strings, for which recalled claims memory (recalled.go).
 	recalledBytes int
 	recalled      allowance.Claim
+	search        *longSearch // or nil
 	// passedOver says that the first feeds need the disk. Another thread then makes the whole
 	// of the next batch, or feeds in memory could fill every one.
 	passedOver bool
@@ -103,7 +105,7 @@ type feed struct {
 
 func (s *Streams) startReader() *reader {
 	if s.reader == nil {
-		s.reader = &reader{disk: s.x.Host.Disk(), encodings: &s.service.encodings, files: &s.service.snapshotFiles, ready: partition.NewReady[*partition.Stream](s.x.Task), feeds: map[record.PartitionID]*feed{}}
+		s.reader = &reader{x: s.x, disk: s.x.Host.Disk(), encodings: &s.service.encodings, files: &s.service.snapshotFiles, ready: partition.NewReady[*partition.Stream](s.x.Task), feeds: map[record.PartitionID]*feed{}}
 		s.reader.impasses, s.reader.cutShort = map[record.PartitionID]impasse{}, map[record.PartitionID]*feed{}
 		s.reader.claim, s.reader.recalled = s.x.Env.Allowance.Claim(allowance.Batches, s.x.Task), s.x.Env.Allowance.Claim(allowance.Recalled, s.x.Task)
 	}
@@ -141,7 +143,9 @@ func (r *reader) close(p record.PartitionID) bool {
 		r.encodings.release(p)
 	}
 	r.closeSnapshot(f)
-	r.forget(f)
+	if r.forget(f); r.searchFor(f) != nil {
+		r.dropSearch()
+	}
 	delete(r.feeds, p)
 	f.Reader = nil
 	if f.queued {
@@ -180,15 +184,19 @@ func (r *reader) endAll(why partition.Reason) {
 	}
 }
 
-// dropStalled frees the snapshots of a consumer that has fallen silent, and says when to look again. Any command will do
-// as a sign of life, since one that is slow has no room for another batch.
+// dropStalled frees the snapshots and the search of a consumer that has fallen silent, and says when to look again. Any
+// command will do as a sign of life, since one that is slow has no room for another batch.
 func (r *reader) dropStalled(now, heardAt host.Instant) host.Instant {
-	if r == nil || r.snapshots == 0 {
+	if r == nil || r.snapshots == 0 && r.search == nil {
 		return host.Never
 	}
 	again := r.expireCutShort(now)
 	if due := max(r.repliedAt, heardAt).Add(exec.StallTime); now < due {
 		return min(again, due)
+	}
+	if s := r.search; s != nil && s.over.Load() { // its end wakes the connection
+		r.enqueue(s.feed)
+		r.dropSearch()
 	}
 	for _, f := range slices.Concat(r.queue, r.starved) {
 		if f.snapshot != nil {
@@ -344,7 +352,7 @@ func (r *reader) turn(f *feed, b *batch, mayBlock bool) (more, blocked bool) {
 	var e partition.Extent
 	e, more, f.ended = f.Read(f.next, b.limit-b.size())
 	f.awaitsHistory = f.awaitsHistory && f.copy.LacksHistory()
-	if f.backfilling = e.OnDisk() && more; e.Empty() || f.awaitsHistory {
+	if f.backfilling = e.OnDisk() && more; e.Empty() || f.awaitsHistory || r.awaitsSearch(f) {
 		return false, false
 	}
 	if f.inMemory = !e.OnDisk(); !f.inMemory {

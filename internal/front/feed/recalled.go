@@ -90,7 +90,8 @@ func (r *reader) recall(f *feed, b *batch, e *partition.Extent) {
 	var err error
 	made := partition.Extent{First: e.First, Last: e.First - 1, Branch: e.Branch}
 	room := b.limit - b.size()
-	for rest := e.Run; len(rest) > 0; {
+	rest, late := e.Run, func() bool { return b.thread.Age() >= searchTime }
+	for len(rest) > 0 {
 		var old record.Record
 		old, rest = rest.Cut()
 		w.plan(f, old)
@@ -103,7 +104,7 @@ func (r *reader) recall(f *feed, b *batch, e *partition.Extent) {
 		case room < 0 && b.starves(f, 2*w.bytes):
 			return
 		default:
-			made.Run, err = r.appendRewritten(made.Run, f, old, rest, &w, partition.Recall{Index: made.Last + 1, Disk: r.disk, Step: b.thread.Step})
+			made.Run, err = r.appendRewritten(made.Run, f, old, rest, &w, partition.Recall{Index: made.Last + 1, Disk: r.disk, Step: b.thread.Step, Stop: late})
 		}
 		if err != nil {
 			break
@@ -123,6 +124,9 @@ func (r *reader) recall(f *feed, b *batch, e *partition.Extent) {
 		if first, _ := e.Run.Cut(); !r.stopsAtForeignKey(f, first.Body()) {
 			f.ended, r.impasses[f.partition] = partition.Unsupported, impasse{seq: f.seq, op: w.op, oldKey: w.oldKey()}
 		}
+	case errors.Is(err, partition.ErrStopped):
+		b.read++ // so that the batch counts as overdue
+		r.searchApart(f, &w, rest)
 	case errors.Is(err, partition.ErrFetching):
 		f.awaitsHistory = true
 	default:
@@ -180,6 +184,18 @@ func (r *reader) appendRewritten(run record.Run, f *feed, old record.Record, res
 
 // recallStrings learns what a record's strings were before it, unless the feed has them or the record itself shows them in time.
 func (r *reader) recallStrings(f *feed, w *rewrite, rest record.Run, q *partition.Recall) error {
+	if r.listKeys(f, w, rest, q); q.Needed == 0 {
+		return nil
+	}
+	values, err := r.find(f, q)
+	for key, value := range values {
+		r.keep(f, []byte(key), value)
+	}
+	return err
+}
+
+// listKeys gives q those strings' keys.
+func (r *reader) listKeys(f *feed, w *rewrite, rest record.Run, q *partition.Recall) {
 	met := map[string]bool{}
 	for i, c := range w.changes {
 		if key := string(c.Key); w.strings[key] && !met[key] && c.Op != record.Touch && !w.superseded[i] {
@@ -189,15 +205,9 @@ func (r *reader) recallStrings(f *feed, w *rewrite, rest record.Run, q *partitio
 			met[key] = true
 		}
 	}
-	if q.Needed = len(q.Keys); q.Needed == 0 {
-		return nil
+	if q.Needed = len(q.Keys); q.Needed > 0 {
+		q.Keys = appendUpcoming(q.Keys, f, w, rest, recalledBytes-r.recalledBytes-w.bytes)
 	}
-	q.Keys = appendUpcoming(q.Keys, f, w, rest, recalledBytes-r.recalledBytes-w.bytes)
-	values, err := f.Recall(q)
-	for key, value := range values {
-		r.keep(f, []byte(key), value)
-	}
-	return err
 }
 
 // appendUpcoming adds the strings that the next records will need, up to so many bytes. With a search for each record, a

@@ -32,6 +32,9 @@ var ErrForgotten = errors.New("the string cannot be worked out from the history"
 // ErrFetching says that it may yet, once the copy has the older history that it is after.
 var ErrFetching = errors.New("the history is still being fetched")
 
+// ErrStopped says that the search was told to stop.
+var ErrStopped = errors.New("the search for the string was stopped")
+
 // Recall is a search for what some strings were. Each reading of the log serves them all, or a transaction of
 // a thousand would read it a thousand times.
 type Recall struct {
@@ -43,6 +46,17 @@ type Recall struct {
 	Disk  host.Disk
 	// Step is told how much has been read, with no lock held.
 	Step func(bytes int)
+	// Stop, if it is not nil, is asked before each read.
+	Stop func() bool
+}
+
+func (q *Recall) stopped() bool { return q.Stop != nil && q.Stop() }
+
+// Wake lists the stream as ready, for a search that has ended between two batches.
+func (s *Stream) Wake() {
+	s.copy.lock()
+	defer s.copy.unlock()
+	s.list()
 }
 
 // anchor is those of the wanted strings that are known after a record.
@@ -165,6 +179,9 @@ func (x *search) snapshot(a *anchor) error {
 	}
 	defer file.Close()
 	for a.index = file.Index; len(a.values) < len(x.missing); {
+		if x.stopped() {
+			return ErrStopped
+		}
 		block, err := file.Next()
 		if errors.Is(err, io.EOF) {
 			break
@@ -258,6 +275,9 @@ func (s *Stream) allChanges(q *Recall, from, through record.Index, visit func(*r
 		return ErrForgotten
 	}
 	for read := 0; from <= through; {
+		if q.stopped() {
+			return ErrStopped
+		}
 		e, ok := s.readAny(from, through)
 		if !ok || read > recallBytes {
 			return ErrForgotten
