@@ -9,6 +9,8 @@ import (
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/control/placement"
+	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/store"
 )
 
 // inMemory returns about what a copy takes. A backup of format 2 or older does not say.
@@ -18,6 +20,24 @@ func (f *File) inMemory() int64 {
 		return f.Bytes + f.Keys*keyBytes
 	}
 	return max(f.Bytes, f.Memory)
+}
+
+// measure wraps a file's keys, so that once they have been read, memory is about what a copy takes. A backup of format 2
+// or older does not say.
+func (f *File) measure(keys blocks, memory *int64) blocks {
+	if f.Memory != 0 {
+		*memory = f.inMemory()
+		return keys
+	}
+	return func(add func([]byte) error) error {
+		*memory = 0
+		return keys(func(block []byte) error {
+			if err := eachChange(block, func(c *record.Change, _ []byte) { *memory += int64(store.LoadedBytes(c)) }); err != nil {
+				return err
+			}
+			return add(block)
+		})
+	}
 }
 
 // checkMemory refuses new nodes that have no room for the copies. Nothing would stop the load short of their being killed.

@@ -218,11 +218,12 @@ func (b *Backup) baseOf(p int) history.Base {
 func (b *Backup) keys(ctx context.Context, p int, visit func([]byte) error) (memory int64, err error) {
 	old, s := noBlocks, b.states[p]
 	if b.snapshots.has(p) && s != nil && !s.anew {
-		memory = b.snapshots.file(p).inMemory()
 		old = func(add func([]byte) error) error { return b.snapshots.readKeys(ctx, p, add) }
+		old = b.snapshots.file(p).measure(old, &memory)
 	}
 	if s == nil || s.changes == nil {
-		return memory, old(visit)
+		err = old(visit)
+		return memory, err
 	}
 	growth, err := s.changes.layOver(old, visit)
 	return s.changes.memoryAfter(memory, growth), err

@@ -10,8 +10,32 @@ func (tx *Tx) MemoryBytes(key []byte) int {
 	return tx.Get(key).memoryBytes() + tx.FieldDeadlines(key).set.memoryBytes()
 }
 
+// tableBytes is a key's part of a table that is as full as usual.
+const tableBytes = slotBytes * 4 / 3
+
+// LoadedBytes estimates what one change of a snapshot takes once it is loaded.
+func LoadedBytes(c *record.Change) (bytes int) {
+	t, run := c.Type, c.Value
+	switch {
+	case c.Op == record.TouchFields:
+		t = record.SortedSet
+	case c.Op == record.Patch && t == record.List:
+		_, _, run, _ = record.CutSplice(run)
+	}
+	count := 0
+	if t != record.String {
+		count, _ = checkItems(run, t, c.Op == record.Patch) // loading it would find any fault
+	}
+	if t == record.String || c.Op != record.Patch && t != record.Timeline && fitsPacked(count, len(run)) {
+		return tableBytes + arena.Round(shortHeaderBytes+len(c.Key)+len(run))
+	}
+	if c.Op != record.Patch {
+		bytes = tableBytes + len(c.Key) + leafBytes
+	}
+	return bytes + largeBytes(t, count, len(run))
+}
+
 func (v Value) memoryBytes() int {
-	const tableBytes = slotBytes * 4 / 3
 	if !v.Exists() {
 		return 0
 	}
