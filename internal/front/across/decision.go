@@ -21,6 +21,8 @@ type decision struct {
 	again bool   // the job has not run, and wants a new attempt
 	// hasChanged says that one of the home's watched keys has.
 	hasChanged bool
+	// mustAsk says that the job has been undone, since it adds more than the attempt has asked for (room.go).
+	mustAsk bool
 }
 
 // withReplies returns the plan's steps, with the replies of those that the lenders have tried.
@@ -55,6 +57,7 @@ func (d *decision) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 	}
 	o := desk.Obstacle(d.home.locked(), d.Request.Now)
 	switch {
+	case d.mustAsk:
 	case d.veto != nil && d.veto.ruling == bulky && !o.Exists() && d.outweighs(t.Tx):
 		d.req.Final = true
 	case d.veto != nil:
@@ -125,7 +128,7 @@ func (d *decision) Run(call *command.Call, t *partition.Txn, quick bool, run exe
 
 // runWithLoans runs the steps with the lenders' values as guests, and makes a debt of what they do to those.
 func (d *decision) runWithLoans(t *partition.Txn, steps func() ([]int, error)) (err error) {
-	a, tx := d.attempt, t.Tx
+	a, tx, homeFull := d.attempt, t.Tx, t.Full
 	guests := store.Guests{AheadMs: make([]int64, len(a.loans))}
 	room := int64(math.MaxInt64)
 	for i := range a.loans {
@@ -148,13 +151,16 @@ func (d *decision) runWithLoans(t *partition.Txn, steps func() ([]int, error)) (
 			err = tx.Host(&guests, record.ShiftDeadlines(values, -b.aheadMs, tx.Now()+1))
 		}
 	}
-	hosted := tx.Growth()
+	hosted, mustAsk := tx.Growth(), d.weigh(tx, homeFull)
 	var starts []int
 	if err == nil {
 		starts, err = steps()
 	}
 	if grown := tx.Growth() - hosted; errors.Is(err, store.ErrNoRoom) || err == nil && grown > max(record.MaxBytes, room) {
 		err = command.ErrOutOfMemory
+	}
+	if err == nil && mustAsk() {
+		d.mustAsk, err = true, errMustAsk
 	}
 	made := make([][]byte, len(a.loans))
 	var makers [][]int

@@ -208,6 +208,8 @@ func (t *transaction) ask(b *borrowing, alone bool) {
 	a, k := t.attempt, lend
 	if a.looks {
 		k = look
+	} else if b.wants > 0 {
+		k = lendRoom
 	}
 	p := petition{attempt: a.Attempt, age: t.age, alone: alone, mayRehome: !t.req.Final, proto: t.req.Proto, claim: b.claim}
 	message := p.encode(k)
@@ -229,8 +231,10 @@ func (t *transaction) send(b *borrowing, message []byte) {
 		} else if status != once.Done || !b.decode(bytes.Clone(answer)) {
 			b.grant, b.failed = grant{}, true
 		}
-		if status == once.Retry && string(answer) == errMalformed { // the node is too old to know a look
-			t.looksLeft = 0
+		if status == once.Retry && string(answer) == errMalformed { // the node is too old to know that kind
+			if t.looksLeft = 0; b.wants > 0 { // it can still refuse if it is full
+				b.wants, b.reservesNothing, b.class = 0, true, admit.Grow
+			}
 		}
 		b.cameAt = t.office.env.Host.Now()
 		if a.bytes += len(b.text) + len(b.changes) + len(b.values); a.ended {

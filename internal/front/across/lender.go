@@ -56,8 +56,11 @@ func (o *Office) Serve(p record.PartitionID, message []byte, answer Answerer) {
 		return
 	}
 	switch kind(message[0]) {
-	case lend:
+	case lend, lendRoom:
 		l := &lending{service: s}
+		if kind(message[0]) == lendRoom {
+			l.wants = int64(f.Number())
+		}
 		r.start(func() bool { return l.start(f) })
 	case look:
 		l := &looking{lending: lending{service: s}}
@@ -178,8 +181,12 @@ func (l *lending) Run(call *command.Call, t *partition.Txn, quick bool, run exec
 	if err := l.gather(call, t, quick, run); err != nil || l.grant.ruling != lent {
 		return err
 	}
+	reserves, err := l.reserve(t.Tx)
+	if err != nil {
+		return err
+	}
 	l.grant.changes = t.Tx.TakeBack()
-	t.Tie((&record.Loan{Attempt: l.attempt, Age: l.age, Keys: l.locked()}).Tie())
+	t.Lend(&record.Loan{Attempt: l.attempt, Age: l.age, Keys: l.locked()}, reserves)
 	return nil
 }
 

@@ -16,13 +16,14 @@ import (
 type kind uint8
 
 const (
-	ping    kind = iota // answered at once, with nothing
-	lend                // a petition, answered with a grant
-	give                // | epoch of the loan | a tie that Returns | changes |, answered with nothing once the loan is over
-	inquire             // | attempt | lender | loan |, answered with needed or void
-	relay               // another message, which the node is to pass on to the partition's active
-	look                // a petition of a read, answered with a grant that has no loan. Older nodes call it malformed.
-	confirm             // | attempt |, answered with a grant that has only a ruling
+	ping     kind = iota // answered at once, with nothing
+	lend                 // a petition, answered with a grant
+	give                 // | epoch of the loan | a tie that Returns | changes |, answered with nothing once the loan is over
+	inquire              // | attempt | lender | loan |, answered with needed or void
+	relay                // another message, which the node is to pass on to the partition's active
+	look                 // a petition of a read, answered with a grant that has no loan. Older nodes call it malformed.
+	confirm              // | attempt |, answered with a grant that has only a ruling
+	lendRoom             // | the memory that it wants | a petition |. Older nodes call it malformed.
 )
 
 // The answers to an inquiry.
@@ -48,6 +49,7 @@ type claim struct {
 	tried   []exec.Step // the commands that run there
 	// travelling is the keys that none of those uses, whose values the home needs.
 	travelling [][]byte
+	wants      int64 // the memory that those may gain (room.go)
 }
 
 func (c *claim) byValue() bool { return len(c.travelling) > 0 }
@@ -89,7 +91,11 @@ func readList(f *record.Fields) (list [][]byte) {
 }
 
 func (p *petition) encode(k kind) []byte {
-	b := p.attempt.Append(append(make([]byte, 0, 256), byte(k)))
+	b := append(make([]byte, 0, 256), byte(k))
+	if k == lendRoom {
+		b = record.AppendNumbers(b, uint64(p.wants))
+	}
+	b = p.attempt.Append(b)
 	b = record.AppendNumbers(b, p.age, number(p.alone), number(p.mayRehome), uint64(p.proto), uint64(p.class), number(p.byValue()))
 	b = record.AppendNumbers(appendList(b, p.keys), uint64(len(p.watches)))
 	for _, w := range p.watches {
@@ -122,7 +128,7 @@ func (p *petition) decode(f *record.Fields) (ok bool) {
 	if byValue {
 		p.travelling = p.untried()
 	}
-	return f.Err == nil && p.class <= admit.Grow
+	return f.Err == nil && p.class <= admit.Grow && p.wants >= 0
 }
 
 // ruling is what becomes of a petition.
@@ -144,7 +150,7 @@ type grant struct {
 	recovery record.BranchID
 	timeMs   int64 // the lender's, at the loan
 	full     admit.Shortage
-	room     int64  // the memory that its share may take
+	room     int64  // the memory that its copies have left
 	slot     int    // of its largest value
 	bytes    int    // of all its values
 	text     []byte // an error, or the tried commands' replies as an array

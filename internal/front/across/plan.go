@@ -34,6 +34,8 @@ type share struct {
 	steps []int // the places in the plan of those that it tries
 	// standsIn says that it is the source of a move, whose removal it tries (move.go).
 	standsIn bool
+	// reservesNothing says that its active is too old to be asked for room.
+	reservesNothing bool
 }
 
 // locked returns the keys that nobody else may use meanwhile. Some may be there twice.

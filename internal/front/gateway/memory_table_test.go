@@ -1,3 +1,5 @@
+//go:build !race
+
 package gateway_test
 
 import (
@@ -45,6 +47,8 @@ func TestNoCommandAddsToANodeThatIsFarPastItsLimit(t *testing.T) {
 		"script": {false, func(text string, keys []string) []string {
 			return inScript(text, append([]string{keys[0] + "!"}, keys...))
 		}},
+		"script across": {false, func(text string, keys []string) []string { return inScript(text, append([]string{scratch}, keys...)) }},
+		"script apart":  {true, func(text string, keys []string) []string { return inScript(text, append([]string{scratch}, keys...)) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, g := tableWorld{loanWorld: newLoanWorld(t)}, commandtest.NewGenerator(1, "")

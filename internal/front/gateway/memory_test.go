@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/baton/internal/node"
 )
@@ -55,8 +56,10 @@ func TestAQueueDrainsFarPastAReplicasLimit(t *testing.T) {
 func TestSmallGainsAddUpFarPastTheLimit(t *testing.T) {
 	t.Parallel()
 	for name, request := range map[string]string{
-		"alone":             "HEXPIRE FAR 1000 FIELDS 1 NAME",
-		"by a blocked read": "XREADGROUP GROUP g NAME BLOCK 1 STREAMS {FAR}x >",
+		"alone":                "HEXPIRE FAR 1000 FIELDS 1 NAME",
+		"tried by a lender":    "MULTI;DEL a;HEXPIRE FAR 1000 FIELDS 1 NAME;EXEC",
+		"returned to a lender": "EVAL redis.call('del','a')~return~redis.call('set',KEYS[2],1) 2 a {FAR}NAME",
+		"by a blocked read":    "XREADGROUP GROUP g NAME BLOCK 1 STREAMS {FAR}x >",
 	} {
 		t.Run(name, func(t *testing.T) {
 			const times, nameBytes = 400, 1000
@@ -79,4 +82,54 @@ func TestSmallGainsAddUpFarPastTheLimit(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOpenLoansDoNotCountOnTheSameRoom(t *testing.T) {
+	t.Parallel()
+	const clients, valueBytes, fit = 20, 60 << 10, 4
+	value := strings.Repeat("x", valueBytes)
+	for name, request := range map[string]string{"by value": "COPY a KEY", "tried": "MULTI;DEL a;SET KEY " + value + ";EXEC"} {
+		t.Run(name, func(t *testing.T) {
+			w := newLoanWorld(t)
+			full := slices.Index(w.machines, w.lender)
+			w.c.says("SET a "+value, "+OK")
+			w.pass(time.Second)
+			w.leaveRoom(full, fit*valueBytes)
+			before := w.keyBytes(full)
+			w.lend() // so every loan is made before any is returned
+			var conns []*conn
+			for i := range clients {
+				conns = append(conns, w.dial().send(strings.Split(strings.Replace(request, "KEY", w.beside(fmt.Sprint(i)), 1), ";")...))
+			}
+			done := 0
+			for _, c := range conns {
+				for range strings.Count(request, ";") {
+					c.next()
+				}
+				if reply := c.next().String(); reply[0] != '-' {
+					done++
+				} else if !strings.HasPrefix(reply, "-OOM") {
+					t.Errorf("got %s", reply)
+				}
+			}
+			if w.pass(time.Second); done < fit-1 || done > fit+1 || w.keyBytes(full)-before > (fit+2)*valueBytes {
+				t.Errorf("%d values were written where %d fit, in %d bytes", done, fit, w.keyBytes(full)-before)
+			}
+			if kept := w.nodes[full].Keeper().Env.DataBytes() - w.keyBytes(full); kept >= valueBytes {
+				t.Errorf("%d bytes are still reserved", kept)
+			}
+		})
+	}
+}
+
+func TestAScriptMovesNothingBetweenPartitionsWhoseDisksAreFull(t *testing.T) {
+	w := newLoanWorld(t)
+	w.c.says("SET a 1", "+OK", "SET "+w.far+" 2", "+OK")
+	for _, m := range w.machines {
+		m.Disk().Capacity = 0
+	}
+	w.pass(3 * time.Second)
+	const rename = "EVAL return~redis.call('rename',KEYS[1],KEYS[2]) 2 "
+	w.c.says(rename+"a "+w.beside("new"), "-OOM…", rename+w.far+" {a}new", "-OOM…")
+	w.c.says("EVAL return~redis.call('del',KEYS[1],KEYS[2]) 2 a "+w.far, ":2")
 }

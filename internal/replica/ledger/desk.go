@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"sync/atomic"
 	"time"
 
 	"example.com/baton/internal/platform/host"
@@ -21,10 +22,11 @@ type Desk struct {
 type Wake func(loop.Waker)
 
 // NewDesk returns that of an active whose log has that book.
-func NewDesk(b *Book, attempts Attempts, wake Wake, now host.Instant) *Desk {
+func NewDesk(b *Book, attempts Attempts, wake Wake, memory *atomic.Int64, now host.Instant) *Desk {
 	d := &Desk{
 		Locks: Locks{
-			wake: wake, held: store.Held{}, byIndex: map[record.Index]*lock{}, lines: map[string][]*Borrower{}, called: map[loop.Waker]bool{},
+			wake: wake, memory: memory, held: store.Held{},
+			byIndex: map[record.Index]*lock{}, lines: map[string][]*Borrower{}, called: map[loop.Waker]bool{},
 		},
 		Accounts: Accounts{Attempts: attempts, book: b, wake: wake, unpaid: map[record.Index]*repayment{}},
 	}

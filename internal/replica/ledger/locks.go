@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/baton/internal/platform/host"
@@ -29,6 +30,7 @@ const (
 // Locks is the keys that an active has lent, and who waits for them.
 type Locks struct {
 	wake    Wake
+	memory  *atomic.Int64 // counts towards the node's limit
 	held    store.Held
 	byIndex map[record.Index]*lock
 	// lines has the borrowers that wait for each key, oldest first. Only the first is woken when the key is free.
@@ -51,6 +53,7 @@ type lock struct {
 	pause    time.Duration // after the next answer
 	commands []loop.Waker
 	insisted bool
+	reserved int64 // of the memory, for its return
 }
 
 // Borrower is a transaction's place in line for a key.
@@ -81,8 +84,17 @@ func (ls *Locks) lock(loan record.Loan, now host.Instant) *lock {
 	return l
 }
 
+// Reserve has so many bytes count as used until a loan ends, or the epoch does.
+func (ls *Locks) Reserve(loan record.Index, bytes int64) {
+	if l := ls.byIndex[loan]; l.reserved != bytes {
+		ls.memory.Add(bytes - l.reserved)
+		l.reserved = bytes
+	}
+}
+
 func (ls *Locks) unlock(i record.Index, now host.Instant) {
 	l := ls.byIndex[i]
+	ls.Reserve(i, 0)
 	delete(ls.byIndex, i)
 	for _, w := range l.commands {
 		ls.called[w], ls.calledUntil = true, now.Add(callPatience)
@@ -101,6 +113,7 @@ func (ls *Locks) unlock(i record.Index, now host.Instant) {
 
 func (ls *Locks) dismiss() {
 	for _, i := range slices.Sorted(maps.Keys(ls.byIndex)) {
+		ls.Reserve(i, 0)
 		for _, w := range ls.byIndex[i].commands {
 			ls.wake(w)
 		}

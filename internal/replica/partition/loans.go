@@ -26,7 +26,7 @@ func (c *Copy) openDesk(now host.Instant) *ledger.Desk {
 		l.attempts = ledger.Attempts{}
 	}
 	if l.desk == nil {
-		l.desk = ledger.NewDesk(&c.book, l.attempts, c.wake, now)
+		l.desk = ledger.NewDesk(&c.book, l.attempts, c.wake, &c.env.replyBytes, now)
 		l.desk.Recovery = c.log.Branches.LastLoss()
 	}
 	return l.desk
@@ -58,7 +58,10 @@ func (t *Txn) loanError() error {
 }
 
 // Tie has Commit log a tie in t's record.
-func (t *Txn) Tie(tie record.Tie) { t.tie = tie }
+func (t *Txn) Tie(tie record.Tie) { t.tie, t.reserves = tie, 0 }
+
+// Lend is Tie for a loan, whose return may take so much memory.
+func (t *Txn) Lend(loan *record.Loan, reserves int64) { t.tie, t.reserves = loan.Tie(), reserves }
 
 // TieBytes is how much that adds to it.
 func (t *Txn) TieBytes() int {
@@ -74,6 +77,9 @@ func (t *Txn) Span(slots []int) { t.wide, t.slots = true, slots }
 // noteTie follows the logging of t's record.
 func (t *Txn) noteTie() {
 	t.lead.desk.Note(t.copy.log.Last.Index, t.tie, t.began)
+	if t.reserves > 0 {
+		t.lead.desk.Reserve(t.copy.log.Last.Index, t.reserves)
+	}
 	t.copy.offerDesk()
 }
 

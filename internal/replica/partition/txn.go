@@ -92,6 +92,7 @@ type Txn struct {
 	repeats    bool            // the log has that message already
 	mail       record.Mail     // that it publishes for other partitions to log
 	tie        record.Tie      // to a transaction across partitions, if any (loans.go)
+	reserves   int64           // for the return, if the tie is a loan
 	slots      []int           // that it uses, if it is wide and they are known
 	loanWait   *ledger.Wait    // its request's, while any key is on loan
 	detachedAs writeName       // for other threads, which must not read outcome

@@ -62,10 +62,15 @@ func (tx *Tx) Charge(gain int64) {
 	tx.overdraft = min(tx.overdraft+gain, tx.store.overdraft+max(tx.Growth(), 0))
 }
 
-// ChargeAhead is for what a later Tx will add, which cannot be refused. It may return ErrNoRoom.
+// ChargeAhead is for what a later Tx will add, which cannot be refused. Unless it returns ErrNoRoom, the charge
+// stays, with those before it, even if this Tx is aborted.
 func (tx *Tx) ChargeAhead(gain int64) error {
 	tx.overdraft += gain
-	return tx.EndCommand(false)
+	if err := tx.EndCommand(false); err != nil {
+		return err
+	}
+	tx.store.overdraft = max(tx.overdraft, 0)
+	return nil
 }
 
 // hasRoom reports whether the Tx may take so many more bytes.
