@@ -99,8 +99,8 @@ func (c *Courier) Post(mail pubsub.Mail, owed bool, done func(outcome []byte)) {
 
 // PostParcel sends a parcel of a partition's mail home, after all that was posted before. done is called on the
 // courier's thread, once the homes have saved it.
-func (c *Courier) PostParcel(from record.PartitionID, p record.Parcel, done func()) {
-	c.add(errand{due: host.Never, run: func(a *account) { a.postParcel(from, p, done) }})
+func (c *Courier) PostParcel(from record.PartitionID, p record.Parcel, fence FenceFor, done func()) {
+	c.add(errand{due: host.Never, run: func(a *account) { a.postParcel(from, p, fence, done) }})
 }
 
 // Inquire calls done on the courier's thread, with an outcome that is no error, once a partition has posted the mail of

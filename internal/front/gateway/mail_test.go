@@ -11,6 +11,7 @@ import (
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/testing/known"
 	"example.com/baton/internal/testing/simhost"
 )
 
@@ -72,7 +73,18 @@ func TestAForcedRecoveryPublishesNoMessageAgain(t *testing.T) {
 	}
 	startNamed(home[0], home[1], source[0])
 	w.pass(5 * time.Second)
-	asked, recovered := spares[0][1]-'0', false
+	w.recoverThrough(spares[0])
+	w.killNamed(source...) // so that the subscriber reaches the new home before the mail does
+	w.pass(5 * time.Second)
+	sub := w.dial().says("SUBSCRIBE b", "*[…")
+	startNamed(source...)
+	w.pass(5 * time.Second)
+	w.dial().says("GET a", `$"2"`, incrAndPublish("a", "b", "new"), ":3")
+	sub.expect(message("b", "new")).hearsNothing()
+}
+
+func (w *world) recoverThrough(name string) {
+	asked, recovered := name[1]-'0', false
 	w.machines[asked].Process().Go(func() {
 		for !recovered {
 			_, err := w.nodes[asked].Admin(admin.Request{Op: admin.OpRecover})
@@ -81,13 +93,33 @@ func TestAForcedRecoveryPublishesNoMessageAgain(t *testing.T) {
 		}
 	})
 	w.await(func() bool { return recovered })
-	w.killNamed(source...) // so that the subscriber reaches the new home before the mail does
-	w.pass(5 * time.Second)
+}
+
+func TestAMessageThatWaitsOutAForcedRecoveryIsPublished(t *testing.T) {
+	afterARecoveryOfTheHome(t, 5*time.Second).expect(message("b", "waiting")).expect(message("b", "new")).hearsNothing()
+}
+
+// afterARecoveryOfTheHome returns a subscriber. "waiting" was published so long after the home had failed, and "new" since.
+func afterARecoveryOfTheHome(t *testing.T, gap time.Duration) *conn {
+	w, rows, spares := newSparseWorld(t)
+	w.dial().says(incrAndPublish("a", "b", "old"), ":2")
+	for _, name := range rows[0].Plan {
+		w.machines[name[1]-'0'].Process().Pause()
+	}
+	w.pass(gap)
+	w.dial().says(incrAndPublish("a", "b", "waiting"), "-UNKNOWN…")
+	source := w.machines[rows[1].Active[1]-'0']
+	for _, m := range w.machines { // so that the subscriber reaches the new home before the mail does
+		if m != source {
+			w.Slow(source, m, 15*ms, 0)
+			w.Slow(m, source, 15*ms, 0)
+		}
+	}
+	w.recoverThrough(spares[0])
 	sub := w.dial().says("SUBSCRIBE b", "*[…")
-	startNamed(source...)
-	w.pass(5 * time.Second)
-	w.dial().says("GET a", `$"2"`, incrAndPublish("a", "b", "new"), ":3")
-	sub.expect(message("b", "new")).hearsNothing()
+	w.pass(time.Second)
+	w.dial().says(incrAndPublish("a", "b", "new"), ":4")
+	return sub
 }
 
 func TestNoMessagePassesOneThatIsInDoubt(t *testing.T) {
@@ -200,4 +232,10 @@ func (c *conn) stallWrites(d time.Duration) {
 	for until := c.w.Now() + d; c.w.Now() < until; c.w.pass(10 * ms) {
 		c.says(fmt.Sprint("BATON PAUSE 1 ", history.LongestPause.Milliseconds()), "+OK")
 	}
+}
+
+// journal/bugs/recovered-home-dropped-waiting-mail.md
+func TestKnownIssueARecoveryDropsAMessageThatWasOnItsWay(t *testing.T) {
+	first := afterARecoveryOfTheHome(t, 0).next().String()
+	known.Issue(t, !strings.Contains(first, "waiting"), "the subscriber first hears %s", first)
 }

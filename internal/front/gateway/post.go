@@ -32,6 +32,7 @@ type post struct {
 	left    int       // letters that are unanswered
 	outcome []byte    // the first error, or else the last reply
 	done    func(outcome []byte)
+	fence   FenceFor // of a parcel
 
 	// These are for a PUBLISH: its only letter, and its client's request for as long as that waits.
 	letter, publish *request
@@ -86,8 +87,8 @@ func (a *account) post(mail pubsub.Mail, owed bool, done func(outcome []byte)) *
 
 // postParcel is post for a parcel of a partition's. None of it is ever given up, since a home that took a later stamp
 // would refuse it from then on. A jam refuses new transactions instead.
-func (a *account) postParcel(from record.PartitionID, parcel record.Parcel, done func()) {
-	p := &post{verb: once.Stamped, left: 1, done: func(outcome []byte) {
+func (a *account) postParcel(from record.PartitionID, parcel record.Parcel, fence FenceFor, done func()) {
+	p := &post{verb: once.Stamped, left: 1, fence: fence, done: func(outcome []byte) {
 		if outcome[0] == '-' {
 			a.cfg.Log.Error("a home refuses the message of a saved transaction", "partition", from, "error", string(outcome))
 		}
@@ -103,6 +104,21 @@ func (a *account) postParcel(from record.PartitionID, parcel record.Parcel, done
 		stamp.Message++
 	}
 	p.take(nil)
+}
+
+// FenceFor returns the fence for the stamp of a letter that is about to be sent for the first time, or false if it is to wait.
+type FenceFor func(home record.PartitionID) (fence uint64, ok bool)
+
+// postmark gives such a letter its fence, and reports whether it may go.
+func (q *queue) postmark(r *request) bool {
+	fence, ok := r.post.fence(record.PartitionID(q.partition))
+	if ok {
+		bulk, _, _ := resp.CutElement(r.buf)
+		stamp, _ := record.ParseStamp(bulk.Text)
+		stamp.Fence = fence
+		copy(bulk.Text, stamp.Append(nil))
+	}
+	return ok
 }
 
 func (q *queue) addLetter(r *request, p *post) {

@@ -197,6 +197,10 @@ func (q *queue) send(dueBy host.Instant) (next host.Instant) {
 			q.wakeBy(q.account.now)
 			break
 		}
+		if r.stamped() && r.sentAs == 0 && !q.postmark(r) {
+			q.pauseFor(longestPause)
+			break
+		}
 		q.recall.resent = max(q.recall.resent, r.number)
 		if r.verb == once.Write && r.number == 0 && !q.number(r) {
 			if q.unsent == r {

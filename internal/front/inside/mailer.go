@@ -7,6 +7,7 @@ import (
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/record"
 )
 
 // mailer takes saved mail from the outboxes of the node's copies, and has the courier post it (partition/mail.go).
@@ -36,7 +37,10 @@ func (m *mailer) run() {
 	m.courier.Store(courier)
 	for _, c := range m.offers.Take(nil) {
 		for _, p := range c.TakeMail() {
-			courier.PostParcel(c.ID(), p, func() { c.Posted(partition.Receipt{Epoch: p.Epoch, Index: p.Index}) })
+			fence := func(home record.PartitionID) (uint64, bool) {
+				return partition.FenceOfUnsent(m.gateways.env.Map(), &p, c.ID(), home)
+			}
+			courier.PostParcel(c.ID(), p, fence, func() { c.Posted(partition.Receipt{Epoch: p.Epoch, Index: p.Index}) })
 		}
 	}
 }

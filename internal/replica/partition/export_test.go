@@ -137,3 +137,6 @@ func (c *Copy) Value(key []byte) string {
 	defer tx.Abort()
 	return string(tx.Get(key).Bytes())
 }
+
+// HearMap gives the copy's node a map.
+func (c *Copy) HearMap(m *partmap.Map) { c.env.view.Store(m) }

@@ -1,6 +1,9 @@
 package partition
 
 import (
+	"slices"
+
+	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/storage/record"
 )
@@ -21,7 +24,8 @@ import (
 //
 // A forced recovery may lose a home's stamps, and it closes the home's subscribers. So the home then drops all mail from
 // before the recovery's fence, which might be a repeat and is owed to nobody. It drops none that a later subscriber is
-// owed, since by then no node has a permit unless its map has that fence.
+// owed, since by then no node has a permit unless its map has that fence. Mail that has never been sent is
+// no repeat, so it waits while its home has no live member, and then goes under the latest fence (FenceOfUnsent).
 //
 // The order between partitions is the connection's to keep: see pubsub.Doubts. journal/mail.md has the designs that lost.
 
@@ -40,7 +44,19 @@ func (t *Txn) MailBytes() int {
 // The stamp must stay unchanged until Commit.
 func (t *Txn) Stamp(s *record.Stamp) {
 	c := t.copy
-	t.stamp, t.repeats = s, !c.stamps.isNew(*s) || s.Fence < c.env.view.Load().ForcedFence(c.id)
+	if s.Fence < c.env.view.Load().ForcedFence(c.id) {
+		c.stamps.drop(*s)
+	}
+	t.stamp, t.repeats = s, !c.stamps.isNew(*s)
+}
+
+// FenceOfUnsent returns the fence for a parcel's message that this process has yet to send, or false if it is to wait.
+// While the parcel's epoch lasts, no other process can have sent it either.
+func FenceOfUnsent(m *partmap.Map, p *record.Parcel, from, home record.PartitionID) (fence uint64, ok bool) {
+	if m.Entries[from].Epoch != p.Epoch {
+		return p.Fence, true
+	}
+	return max(p.Fence, m.ForcedFence(home)), slices.ContainsFunc(m.Entries[home].Set, m.Live)
 }
 
 // offerMail is called when the saved point has moved.

@@ -136,3 +136,15 @@ func TestStampsAreCutWithTheLog(t *testing.T) {
 	want(t, "the stamp of a saved message", a.takes(id, 2, 1, 5), false)
 	want(t, "that of a lost one", a.takes(id, 3, 1, 6), true)
 }
+
+// A deposed active may have given it a later fence than its successor, whose client has by now been told that it is posted.
+func TestMailThatARecoveredHomeHasDroppedStaysDropped(t *testing.T) {
+	k, a, b, _, _ := start(t, 2)
+	id, m := k.openID(a, b), *k.current
+	m.ForcedFences = []uint64{1}
+	a.HearMap(&m)
+	want(t, "mail from before the fence", a.takes(id, 1, 1, 5), false)
+	a.HearMap(k.current) // in which the stamp's fence is late enough
+	want(t, "the same again", a.takes(id, 2, 1, 5), false)
+	want(t, "the next", a.takes(id, 3, 1, 6), true)
+}

@@ -13,6 +13,8 @@ import (
 type stamps struct {
 	last    map[record.PartitionID]record.Stamp
 	unsaved []replacedStamp // oldest first
+	// dropped has the last that a forced recovery has made this process drop, so that it takes no late sending of those.
+	dropped map[record.PartitionID]record.Stamp
 }
 
 // replacedStamp is how to undo a record's change to the table. The zero stamp stands for none.
@@ -22,7 +24,18 @@ type replacedStamp struct {
 	was   record.Stamp
 }
 
-func (s *stamps) isNew(stamp record.Stamp) bool { return stamp.After(s.last[stamp.From]) }
+func (s *stamps) isNew(stamp record.Stamp) bool {
+	return stamp.After(s.last[stamp.From]) && stamp.After(s.dropped[stamp.From])
+}
+
+func (s *stamps) drop(stamp record.Stamp) {
+	if s.dropped == nil {
+		s.dropped = map[record.PartitionID]record.Stamp{}
+	}
+	if s.isNew(stamp) {
+		s.dropped[stamp.From] = stamp
+	}
+}
 
 // note takes the stamp in record i.
 func (s *stamps) note(i record.Index, stamp record.Stamp) {
@@ -52,7 +65,7 @@ func (s *stamps) cut(keep record.Index) {
 
 // at returns the table as of a record at or after the saved point.
 func (s *stamps) at(i record.Index) []record.Stamp {
-	then := stamps{maps.Clone(s.last), s.unsaved}
+	then := stamps{last: maps.Clone(s.last), unsaved: s.unsaved}
 	then.cut(i)
 	return slices.SortedFunc(maps.Values(then.last), func(a, b record.Stamp) int { return cmp.Compare(a.From, b.From) })
 }

@@ -57,7 +57,7 @@ var _ = area([]bug{
 	{
 		name: "recovered-home-takes-old-mail", test: "front/gateway.TestAForcedRecoveryPublishesNoMessageAgain",
 		family: "messages", symptom: "P9 order", odds: unseen,
-		edits: []edit{{"replica/partition/mail.go", " || s.Fence < c.env.view.Load().ForcedFence(c.id)", ""}},
+		edits: []edit{{"replica/partition/mail.go", "s.Fence < c.env.view.Load().ForcedFence(c.id)", "false"}},
 	},
 	// A transaction's mail waits until its record is saved.
 	{

@@ -1,0 +1,13 @@
+# A recovery from an old disk can revive a write that was refused
+
+**Found by** the simulator, and shown on real processes by an independent tester (a model). It is open: `e2e/known/leads/recovery_revives_a_refused_write.py`.
+
+**Cause.** An active logs a write and is deposed. Once it sees a saved branch without the write, it answers `MOVED`. If every copy with that branch is then lost, and `baton recover` goes on from an image of the disk in between, the write is back.
+
+The image is the same whether the write was later acknowledged or refused. So no rule at the recovery can be right in both cases, unless something else has survived to tell them apart.
+
+| Attempt | Outcome |
+|---|---|
+| Answer `UNKNOWN` for every abandoned write | Built, for direct clients. The case then gets no refusal. But a deposed active's clients get errors in ordinary failovers, where they were redirected: in 80 seeds of `leases`, 434 calls were in doubt in place of 141. The scripted tests that require those redirects fail. A gateway, which can refuse a write after an abandoned sending, would need the same. Not kept. |
+| Drop the kept copy's tail beyond what it knows to be saved | Only reasoned. A copy's disk learns that a record is saved from the next one, so most recoveries would lose an acknowledged write that is on the disk. |
+| Keep each branch's start in the map, and refuse only once it is there | Not built. It needs a new format level, a commit of the map for each failover, and a list as long as an image can be old. It fails when the voters' disks are old too. |

@@ -1,0 +1,14 @@
+# Two old disks pass for current ones
+
+**Found by** reading the promises, which assume it away. It is open: `TestKnownIssueTwoOldDisksLoseAWriteWithoutAWord`.
+
+**How it shows.** A set's three nodes stop. Two start from earlier images, and the partition serves without the later writes, and without an operator.
+
+**Why it stays.** Take two runs. In one the power fails at the moment of the images, and the third node never returns. In the other, writes follow, and then the images are put back. No write touches the map, so every running node has the same bytes in both. P6 requires service in the first, and so there is service in the second.
+The same holds for a majority of the voters and their map.
+
+| Design | Why not |
+|---|---|
+| Wait for all three | One node that a power cut kills would stop its partitions until an operator came, and three old disks would pass all the same. |
+| Record each write outside its set too | That is one more copy. |
+| Wait for the third node if it is up | It would narrow the gap, but every restart would go at the pace of its slowest load. Not built. |
