@@ -17,11 +17,12 @@ func TestImportFromFiles(t *testing.T) {
 	flipped := []byte(string(whole))
 	flipped[len(whole)-20] ^= 1
 	for name, bad := range map[string]struct{ content, why string }{
-		"cut.rdb":     {string(whole[:len(whole)-100]), "cut short"},
-		"flipped.rdb": {string(flipped), "damaged"},
-		"empty.rdb":   {"", "not an RDB file"},
-		"dump.rdb.gz": {"\x1f\x8b" + string(whole), "unpack it first"},
-		"mixed.aof":   {string(whole) + "*1\r\n$4\r\nPING\r\n", "append-only"},
+		"cut.rdb":                   {string(whole[:len(whole)-100]), "cut short"},
+		"flipped.rdb":               {string(flipped), "damaged"},
+		"empty.rdb":                 {"", "not an RDB file"},
+		"dump.rdb.gz":               {"\x1f\x8b" + string(whole), "unpack it first"},
+		"mixed.aof":                 {string(whole) + "*1\r\n$4\r\nPING\r\n", "append-only"},
+		"appendonly.aof.2.base.rdb": {string(whole), "lacks the writes since"}, // a replica's has no mark inside
 	} {
 		path := filepath.Join(dir, name)
 		d.must(os.WriteFile(path, []byte(bad.content), 0o600))

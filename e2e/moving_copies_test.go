@@ -146,3 +146,19 @@ func TestImportRefusesTheBaseOfAnAppendOnlyFile(t *testing.T) {
 	m.refuses("lacks the writes since", "import", succeeds(filepath.Glob(filepath.Dir(saved) + "/appendonlydir/*.rdb"))(t)[0])
 	m.says("loaded 1 key", "import", saved)
 }
+
+func TestImportReplacesNothingWithASourceThatHasRestarted(t *testing.T) {
+	m := newMove(t)
+	s, app := m.source("--repl-diskless-sync-delay", "600"), m.baton(0)
+	m.do(s.client, "SET cart 1")
+	m.do(app, "SET cart 1")
+	importing := m.start("import", "--replace", "--until", "now", s.url)
+	soon(t, "it to ask for a snapshot", func() bool { return strings.Contains(s.client.Info(m.ctx, "replication").Val(), "wait_bgsave") })
+	s.Kill()
+	m.must(s.Restart(m.ctx))
+	m.do(s.client, "CONFIG SET repl-diskless-sync-delay 0")
+	importing.fails("has been restarted")
+	if app.Get(m.ctx, "cart").Val() != "1" {
+		t.Error("the last copy is gone")
+	}
+}

@@ -6,7 +6,7 @@
 
 **Cause.** A listpack repeats each length behind its string. Baton gave one that is all ones an extra byte, as the source of earlier servers does. These two do not.
 
-**Fix.** `DUMP` writes the shortest form. No form suits both kinds of server, since such a string has only one encoding, so the way back sends such a stream as commands. Earlier servers were read, and not run.
+**Fix.** `DUMP` writes the shortest form. No form suits both kinds of server, since such a string has only one encoding, so the way back sends such a stream as commands. A tester of this fix (a model) saw Redis 7.2 abort on the new form.
 
 **Test.** `TestValuesAtEveryBoundaryMoveInAndBack`.
 

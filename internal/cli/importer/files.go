@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -107,7 +108,7 @@ func readFile(ctx context.Context, path string, read func(*rdb.File) error) erro
 		return fmt.Errorf("%w: it must start with REDIS or VALKEY, so unpack it first if it is compressed", err)
 	case err != nil:
 		return err
-	case f.BaseOfLog:
+	case f.BaseOfLog, strings.HasSuffix(path, ".base.rdb"): // a replica of Valkey keeps the snapshot that it was sent, unmarked
 		return errors.New("it is only the start of an append-only file, and lacks the writes since: have the server SAVE, and import that")
 	}
 	if size, err := file.Seek(0, io.SeekEnd); err != nil || size == f.Offset() {

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -50,6 +51,22 @@ func newReplacement(shards int) *replacement {
 	r := &replacement{done: make(chan struct{})}
 	r.awaited.Store(int64(shards))
 	return r
+}
+
+// checkSameServer keeps the old keys from being replaced by those of a server that may have come back empty.
+func (s *shard) checkSameServer(link *redisio.Conn) error {
+	if s.replacement == nil {
+		return nil
+	}
+	reply, err := link.Call("INFO", "server")
+	if err != nil {
+		return sourceError{err}
+	}
+	run := redisio.ParseInfo(reply)["run_id"]
+	if s.firstRun = cmp.Or(s.firstRun, run); run != s.firstRun {
+		return s.keep("it has been restarted or replaced before its snapshot came, and may have lost keys")
+	}
+	return nil
 }
 
 // receive returns the snapshot on a link, and the one to load. Those are the same unless there are old keys. Then it

@@ -1,0 +1,13 @@
+# `import --replace` deleted the last copy when its source restarted empty
+
+**Found by** an independent tester of the fixes to the import (a model).
+
+**How it showed.** The source crashed while it made its snapshot, and came back empty. The import deleted all 3,000 keys, and exited with 0. Apart from that, the base of a Valkey replica's append-only file was imported as whole, with 100 of 1,000 keys.
+
+**Cause.** The import stopped at a source's loss only once it had written something. A replica's base lacks the mark by which a primary's is known.
+
+**Fix.** Until the old keys are replaced, a link to another run of a server stops the import. A file named `*.base.rdb` is refused.
+
+**Test.** `TestImportReplacesNothingWithASourceThatHasRestarted`, and a case of `TestImportFromFiles`.
+
+**Cost.** A failover of the source before its first snapshot also stops such an import.
