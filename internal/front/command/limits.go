@@ -98,6 +98,13 @@ func (cl *Client) Confine(ceiling auth.Grant, users auth.Users) {
 // Confined reports whether Confine has been called.
 func (cl *Client) Confined() bool { return cl.ceiling != nil }
 
+// RefusalUnder returns the error that a command would get if the client's user had another grant, or "".
+func (cl *Client) RefusalUnder(grant auth.Grant, s *Spec, args [][]byte) string {
+	other := Client{Access: Access{Grant: grant}, database: cl.database}
+	other.labels.Store(cl.labels.Load())
+	return other.permit(s, args)
+}
+
 func (cl *Client) setGrant(ofUser auth.Grant) {
 	if cl.Grant = ofUser; cl.ceiling != nil {
 		cl.Grant = ofUser.Within(*cl.ceiling)

@@ -59,7 +59,9 @@ func (c *client) dispatch(args [][]byte, text []byte) (started bool) {
 			return false
 		}
 		c.leaveLine()
-		why = c.state.Admit(spec, args)
+		if why = c.state.Admit(spec, args); why == "" {
+			why = c.nodesRefusal(&st)
+		}
 	}
 	start := len(c.out.Buf)
 	if why == "" {
@@ -131,7 +133,7 @@ func (c *client) awaitsTurn(slot int, mayPublish bool) bool {
 func (c *client) waitsInTime() bool {
 	now := c.worker.now
 	waited := now.Sub(c.backlogSince)
-	if waited >= c.worker.cfg.Timeout {
+	if waited >= c.worker.cfg.Timeout || c.account.shutOut() {
 		return false
 	}
 	c.task.RunBy(now.Add(min(time.Millisecond+waited/8, c.worker.cfg.Timeout-waited)))

@@ -90,8 +90,26 @@ func (a *account) reviewGrants() {
 	}
 }
 
+const errShutOut = "NOPERM The nodes refuse this login, or grant its user nothing that the gateway does"
+
 func (a *account) shutOut() bool {
 	return a.lesserGrants != nil && !slices.ContainsFunc(a.lesserGrants, func(g auth.Grant) bool { return g.Rights != 0 })
+}
+
+// nodesRefusal returns the error for a command that every node would refuse, or "".
+func (c *client) nodesRefusal(st *step) (why string) {
+	if c.account == nil || c.account.lesserGrants == nil || st.spec.Rights == 0 {
+		return ""
+	}
+	if c.account.shutOut() {
+		return errShutOut
+	}
+	for _, grant := range c.account.lesserGrants {
+		if why = c.state.RefusalUnder(grant, st.spec, st.args); why == "" {
+			break
+		}
+	}
+	return why
 }
 
 // withheld returns the error for a topic that a node with some grant would push nothing of, or "".

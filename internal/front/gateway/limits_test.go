@@ -102,6 +102,14 @@ func TestASubscriberIsClosedWhenTheNodesBeginToWithholdItsMessages(t *testing.T)
 	kept.expectEnd()
 }
 
+func TestACommandThatEveryNodeWouldRefuseIsRefusedWhole(t *testing.T) {
+	w, reloadNodes := newSplitWorld(t, "shop all pw")
+	reloadNodes(narrowShop)
+	w.dial().says("AUTH shop pw", "+OK", "MSET cart:1 a seat:1 b", "-NOPERM…", "EXISTS cart:1", ":0")
+	reloadNodes("shop read pw")
+	w.dial().says("AUTH shop pw", "+OK", "SCRIPT FLUSH", "-NOPERM…")
+}
+
 func TestAUserWhomTheNodesGrantNothingIsToldSo(t *testing.T) {
 	for name, onNodes := range map[string]string{"removed": "", "nothing in common": "shop data pw prefix=other:"} {
 		t.Run(name, func(t *testing.T) {
@@ -111,6 +119,11 @@ func TestAUserWhomTheNodesGrantNothingIsToldSo(t *testing.T) {
 			reloadNodes(onNodes)
 			subscriber.expectEnd()
 			popper.expect("N").expectEnd()
+			w.pass(100 * ms)
+			early := login().send("SET cart:1 a") // before the nodes have been asked again
+			w.pass(100 * ms)
+			login().says("GET cart:1", "-NOPERM…", "QUIT", "+OK")
+			early.expect("-NOPERM…").expectEnd()
 			reloadNodes(narrowShop)
 			login().says("SET cart:1 a", "+OK")
 		})

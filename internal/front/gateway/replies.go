@@ -273,6 +273,9 @@ func (c *client) withdraw(r *request) {
 	if !c.gone {
 		q.late, text, c.timedOutAt = true, errUnavailable, c.worker.now
 	}
+	if q.account.shutOut() {
+		text = errShutOut
+	}
 	if q.withdraw(r) && r.writes() {
 		text = errUnknown
 	}
