@@ -11,7 +11,9 @@ That is counted command by command, less what others add, so it holds for script
 
 A script or transaction may also read something and then remove it, as by `LRANGE` and `LTRIM`. So on a crowded node every command that adds no data measures its keys before and after. That covers `HGETDEL` and a deadline in the past, which a list of the commands that remove had missed. For a list that has lost a long run, that is an estimate from the average element. That can be too low.
 
-**What remains.** A write that frees nothing still needs memory for a long reply, and gets `OOM` until the dead ids lapse (`e2e/known/crowded_node_refuses_a_long_reply.py`). A node cannot tell a dead gateway from one that is cut off, and dropping its replies would leave that one's writes in doubt.
+A write that frees nothing was still refused, as soon as the node was full. Its reply may now take the node up to 32 MiB past its limit, as `HEXPIRE` or a delivery may (`TestADeadClientsRepliesRefuseNothingJustPastTheLimit`).
+
+**What remains.** If the dead replies have used that up too, or the limit is on disk or history, such a write gets `OOM` until the dead ids lapse (`e2e/known/crowded_node_refuses_a_long_reply.py`). A node cannot tell a dead gateway from one that is cut off, and dropping its replies would leave that one's writes in doubt.
 
 **Tests.** `TestADeadClientsRepliesStopNoDeleteOrPop`, `TestADeadClientsRepliesStopNoPopByAScript`, `TestADeadClientsRepliesStopNoScriptThatRemovesWhatItRead`.
 

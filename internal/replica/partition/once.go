@@ -6,6 +6,7 @@ import (
 
 	"example.com/baton/internal/replica/admit"
 	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/store"
 )
 
 // A client that cannot tell whether a write ran may send it again, if the write is numbered. The
@@ -60,8 +61,10 @@ func (c *Copy) crowded(full admit.Shortage, replyBytes int64) bool {
 func (t *Txn) Crowded() bool { return t.copy.crowded(t.Full, t.copy.env.replyBytes.Load()) }
 
 // MayStore reports whether there is room for a numbered write's reply. It may take that of the replies which its floor frees.
+// Like anything else that a write adds on the side, it may also go some way past the memory limit.
 func (t *Txn) MayStore(reply []byte) bool {
-	return len(reply) <= max(shortReplyBytes, t.freedBytes) || t.outcome.Step != record.Ran || !t.Crowded()
+	return len(reply) <= max(shortReplyBytes, t.freedBytes) || t.outcome.Step != record.Ran || !t.Crowded() ||
+		t.Full == admit.Memory && !store.FarPastLimit(t.Tx.Room()-int64(len(reply)))
 }
 
 // OpenID gives a user a new id, which may be told once the gate opens.

@@ -34,6 +34,25 @@ func crowd(c *cluster, s *server, key string) {
 	for number < 2500 && dead.write(number, 1, "GET "+key).next().Parts[1].Text == "done" {
 		number++
 	}
+	s.reconfigure(func(l *node.Limits) { l.MemoryLimit = 1 }) // so they take it 32 MiB past that
+}
+
+func TestADeadClientsRepliesRefuseNothingJustPastTheLimit(t *testing.T) {
+	play(t, oneNodeOfTwoPartitions, func(c *cluster) {
+		s, key := c.servers[0], c.keyIn(0)
+		c.call(s).send("SETRANGE " + key + " 20000 x").expect(":")
+		crowd(c, s, key)
+		s.reconfigure(func(l *node.Limits) { l.MemoryLimit = 1 << 20 }) // which leaves 1 MiB of the 32
+		defer s.reconfigure(func(*node.Limits) {})
+
+		stored := 0
+		for stored < 80 && !strings.Contains(c.call(s).openID(0).write(1, 1, "GETEX "+key+" EX 600").next().String(), "OOM") {
+			stored++
+		}
+		if stored < 40 || stored > 60 {
+			c.violate("%d more replies of 20 KB were stored", stored)
+		}
+	})
 }
 
 func TestADeadClientsRepliesStopNoDeleteOrPop(t *testing.T) {
