@@ -38,6 +38,7 @@ type listed struct {
 // list is the state of those files.
 type list struct {
 	made      [2]bool
+	wiped     [2]bool // since the pool was opened or distrusted
 	version   uint64
 	next      int // the file to write first, since the other is whole
 	lastTract int
@@ -184,8 +185,38 @@ func (p *Pool) writeList(i int, l *listing) error {
 	defer w.Discard()
 	w.Value(l)
 	w.End()
-	if w.Size() > listBytes {
+	end := int64(host.RoundUp(int(w.Size())))
+	if end > listBytes {
 		return errListFull
 	}
-	return w.Commit(listNames[i], listBytes)
+	if err := w.Commit(listNames[i], listBytes); err != nil {
+		return err
+	}
+	p.list.wiped[i] = p.list.wiped[i] || p.wipeList(i, end) == nil // else the next write tries again
+	return nil
+}
+
+// wipeList zeroes a list file from an offset on. It is overwritten in place, so what damage has put there would stay for ever.
+func (p *Pool) wipeList(i int, from int64) error {
+	f, err := p.Disk.Open(listNames[i], host.Direct)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	size, err := f.Size()
+	buf := host.AlignedBuffer(listBytes)
+	for ; err == nil && from < size; from += listBytes {
+		if part := buf[:host.RoundUp(int(min(size-from, listBytes)))]; !readsAsZeros(f, part, from) {
+			clear(part)
+			if _, err = f.WriteAt(part, from); err == nil {
+				err = f.Sync()
+			}
+		}
+	}
+	return err
+}
+
+func readsAsZeros(f host.File, buf []byte, at int64) bool {
+	_, err := f.ReadAt(buf, at)
+	return err == nil && bytes.Count(buf, []byte{0}) == len(buf)
 }

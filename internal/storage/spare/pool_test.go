@@ -232,3 +232,16 @@ func TestOneDamagedListCostsNothingAndTwoAreReported(t *testing.T) {
 		}
 	}
 }
+
+func TestAListKeepsNothingThatDamageHasPutInIt(t *testing.T) {
+	m, machine := fullDisk(t)
+	m.disk.Capacity = 1 << 30
+	stray := bytes.Repeat([]byte("deleted!"), 1<<10)
+	f := must(m.pool.Disk.Open(listNames[0], host.Buffered))
+	must(f.WriteAt(stray, listBytes/2))
+	check(errors.Join(f.Sync(), f.Close()))
+	machine.PowerCut()
+	if p := must(Open(machine.Boot())); bytes.Contains(read(p.Disk, listNames[0]), stray[:8]) {
+		t.Error("the bytes are still there after a restart")
+	}
+}

@@ -91,6 +91,7 @@ func (p *Pool) Distrust() error {
 			t.dirty = true
 		}
 	})
+	p.list.wiped = [2]bool{}
 	return p.relist("", nil)
 }
 
