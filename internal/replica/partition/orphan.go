@@ -108,7 +108,7 @@ func (v Vetting) Compare(active record.FailoverLog) {
 	c.lock()
 	defer c.unlock()
 	shared, kept, unsure := c.agreedWith(active)
-	followed := shared.Epoch() >= v.recovery.epoch || c.sharesLastRecovery(active)
+	followed := shared.Epoch() >= v.recovery.epoch || c.sharesLastRecovery(active) || unsure && c.leadsTo(active)
 	if followed || kept >= c.log.Last.Seq {
 		c.vetted = v.recovery
 	} else {
@@ -129,13 +129,21 @@ func (c *Copy) sharesLastRecovery(active record.FailoverLog) bool {
 	return last != 0 && last == active.LastRecovery()
 }
 
+// leadsTo reports whether the active's oldest branch came after this log with no loss in between, and so began with all
+// its saved changes. An earlier release cuts its list to toldBranches, which can hide a loss.
+func (c *Copy) leadsTo(active record.FailoverLog) bool {
+	own := c.log.Branches
+	return len(active) != toldBranches && own[len(own)-1].ID < active[0].ID && own.LastLoss() == active[:1].LastLoss() &&
+		c.log.SavedPoint().Seq <= active[0].Seq
+}
+
 // OrphanedBy reports whether the copy of a stopped node has changes that an active's log lacks. If so it is an orphan.
 // Where the logs no longer show that, it is none unless the partition has been recovered without it.
 func (c *Copy) OrphanedBy(active record.FailoverLog, everRecovered bool) bool {
 	c.lock()
 	defer c.unlock()
 	_, c.keptSeq, c.keptUnsure = c.agreedWith(active)
-	if c.keptUnsure && (c.sharesLastRecovery(active) || !everRecovered && c.log.Branches.LastLoss() == 0) {
+	if c.keptUnsure && (c.sharesLastRecovery(active) || c.leadsTo(active) || !everRecovered && c.log.Branches.LastLoss() == 0) {
 		return false
 	}
 	return c.keptSeq < c.log.Last.Seq
