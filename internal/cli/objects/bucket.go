@@ -60,7 +60,7 @@ func openBucket(dest string, stall time.Duration) (Store, error) {
 		return nil, err
 	}
 	b.client, err = minio.New(endpoint.Host, &minio.Options{
-		Creds: credentials.NewChainCredentials(sources), Secure: endpoint.Scheme == "https", Transport: wholeListings{transport},
+		Creds: credentials.NewChainCredentials(sources), Secure: endpoint.Scheme == "https", Transport: wholeReplies{transport},
 		Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
 	})
 	return b, err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -80,5 +81,23 @@ func TestAPageThatIsNoListingIsNoEmptyOne(t *testing.T) {
 	})
 	if got, err := listAll(t, store); err == nil {
 		t.Errorf("the listing gave %v", got)
+	}
+}
+
+func TestARefusalThatIsCutIsAskedForAgain(t *testing.T) {
+	var cut atomic.Bool
+	buckettest.Start(t).Handle(func(r *buckettest.Request) {
+		if cut.Swap(true) {
+			r.Serve()
+		} else {
+			r.Begin(r.Apply(), 10)
+		}
+	})
+	store, err := Open("s3://backups/shop")
+	if err == nil {
+		_, err = Read(t.Context(), store, "absent")
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("it fails with %v", err)
 	}
 }

@@ -49,14 +49,18 @@ func (c movingConn) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
-// wholeListings fails a request for a listing unless one arrives whole, so that the library asks again. By itself it
-// gives up at a page that breaks off, and takes any other XML, such as a proxy's notice, for an empty listing.
-type wholeListings struct{ http.RoundTripper }
+// wholeReplies fails a request unless its listing or refusal arrives whole, so that the library asks again. By itself it
+// gives up at one that breaks off, and takes any other XML, such as a proxy's notice, for an empty listing.
+type wholeReplies struct{ http.RoundTripper }
 
-func (t wholeListings) RoundTrip(request *http.Request) (*http.Response, error) {
+func (t wholeReplies) RoundTrip(request *http.Request) (*http.Response, error) {
 	reply, err := t.RoundTripper.RoundTrip(request)
-	if err != nil || reply.StatusCode != http.StatusOK || !request.URL.Query().Has("list-type") {
-		return reply, err
+	if err != nil {
+		return nil, err
+	}
+	listing := reply.StatusCode == http.StatusOK && request.URL.Query().Has("list-type")
+	if !listing && reply.StatusCode < http.StatusMultipleChoices {
+		return reply, nil
 	}
 	defer reply.Body.Close()
 	page, err := io.ReadAll(reply.Body)
@@ -64,7 +68,7 @@ func (t wholeListings) RoundTrip(request *http.Request) (*http.Response, error) 
 		return nil, err
 	}
 	var root struct{ XMLName xml.Name }
-	if err := xml.Unmarshal(page, &root); err != nil || !strings.HasPrefix(root.XMLName.Local, "List") {
+	if listing && (xml.Unmarshal(page, &root) != nil || !strings.HasPrefix(root.XMLName.Local, "List")) {
 		return nil, fmt.Errorf("the store's reply is no listing: %.100q", page)
 	}
 	reply.Body = io.NopCloser(bytes.NewReader(page))
