@@ -9,6 +9,7 @@ import (
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/control/agent"
+	"example.com/baton/internal/format"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -58,6 +59,12 @@ func (n *Node) Admin(q admin.Request) (any, error) {
 		return m.observer.pasts.get(m.host, m.past), nil
 	case admin.OpLog:
 		return m.failoverLog(q.Partition)
+	case admin.OpRecover:
+		if q.ToolLevel == format.Level3 && max(m.view.Load().Level(), n.folder.Level()) >= format.Level4 {
+			if err := m.tools.admit(q.DryRun); err != nil {
+				return nil, err
+			}
+		}
 	}
 	r := m.agent.Call(m.agent.Controller(), agent.Request{Admin: &q})
 	switch {

@@ -45,6 +45,7 @@ type member struct {
 	roleLog     roleLog
 	lateOpens   atomic.Uint64
 	observer    observer
+	tools       toolCheck
 }
 
 // enter loads the folder and starts to take part in the cluster.

@@ -72,7 +72,7 @@ func (o *Operator) Recover(ctx context.Context, r Recovery) error {
 // force has the controller recover what the operator accepts. Nodes may come and go while a person thinks, and while
 // the missing ones are being fenced off, so it looks again before each try.
 func (o *Operator) force(ctx context.Context, r Recovery, level format.Level) error {
-	q := admin.Request{Op: admin.OpRecover, Keep: r.Keep, DryRun: r.DryRun}
+	q := admin.Request{Op: admin.OpRecover, Keep: r.Keep, DryRun: r.DryRun, ToolLevel: format.Latest}
 	var accepted, losses []admin.Loss
 	for {
 		if err := o.awaitGone(ctx, func() (missing []admin.Node, err error) {

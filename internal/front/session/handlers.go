@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/conn"
@@ -100,7 +101,7 @@ func (s *session) batonAdmin(args [][]byte) bool {
 	if m := s.Env.Map(); q.Op == admin.OpStatus && m != nil && !s.Working.Ask(statusRowBytes*(len(m.Entries)+4*len(m.Nodes))) {
 		return false
 	}
-	q.KeyNames = s.Client.Rights&auth.Admin != 0
+	q.KeyNames, q.ToolLevel = s.Client.Rights&auth.Admin != 0, max(q.ToolLevel, format.Oldest)
 	s.Offload(s.Host.Go, func(out *resp.Writer) func() {
 		result, err := s.Env.Admin(q)
 		var b []byte
