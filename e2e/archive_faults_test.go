@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -170,4 +171,59 @@ func TestADatabaseThatARecoveryGaveUpIsAGapInItsArchive(t *testing.T) {
 	if keys := gatewayApp(t, r.Cluster, 1).Keys(r.ctx, "*").Val(); fmt.Sprint(keys) != "[new]" {
 		t.Errorf("the database was restored with %q", keys)
 	}
+}
+
+func TestAnArchiveFindsThatAnOlderObjectIsGone(t *testing.T) {
+	for _, kind := range []string{"/snapshots/*/*/*/partition-*", "/records/*/*/*", "/marks/*/*/997-*"} {
+		d, dest := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1}), t.TempDir()
+		a := d.archive(dest)
+		for range 2 {
+			d.set("seat", 1, 1, 16)
+			d.awaitMark()
+		}
+		d.awaitMark()
+		a.kill()
+		paths := succeeds(filepath.Glob(dest + kind))(t)
+		oldest := paths[len(paths)-1]
+		d.must(os.Remove(oldest))
+		a = d.archive(dest)
+		a.await(filepath.Base(oldest))
+		d.awaitMark()
+		a.kill()
+		d.wantRestored(d.saved, dest)
+	}
+}
+
+func TestAnArchiveOnAFullStorePrunesItself(t *testing.T) {
+	b := buckettest.Start(t)
+	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 2})
+	a := d.archive(inBucket, "--keep", "200ms")
+	b.Handle(func(r *buckettest.Request) {
+		if r.Method == http.MethodDelete && !strings.Contains(r.Name, "newest") {
+			r.Answer(buckettest.Refusal(http.StatusForbidden, "AccessDenied"))
+		} else {
+			r.Serve()
+		}
+	})
+	soon(t, "five renewals", func() bool {
+		d.set("seat", 1, 1, 16)
+		return strings.Count(a.said(), "taking snapshots") > 5
+	})
+	a.kill()
+	// A restore that was given up has left a pin, which expires after the last mark that fitted.
+	full := b.Objects()
+	full[fmt.Sprintf("shop/snapshots/pin-1-%d-x", time.Now().Add(2*time.Second-24*time.Hour).UnixMilli())] = []byte{}
+	b.PutBack(full)
+	b.Handle(func(r *buckettest.Request) {
+		if puts(r, "") && len(b.Objects()) >= len(full) {
+			r.Answer(buckettest.Refusal(http.StatusForbidden, "QuotaExceeded"))
+		} else {
+			r.Serve()
+		}
+	})
+	a = d.archive(inBucket, "--keep", "200ms")
+	d.set("seat", 1, 1, 16)
+	d.awaitMark()
+	a.kill()
+	d.wantRestored(d.saved, inBucket)
 }

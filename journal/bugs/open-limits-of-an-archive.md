@@ -20,7 +20,7 @@ A second reader found three holes in that. The witness stayed with the older of 
 And `--at` went to an older mark, with no error, if those near its time had been deleted. So each whole mark has the time of the one before, and the mark after the moment must follow the one that is chosen.
 
 **What cannot be found.** Put every object back as it was at some earlier time, the deleted witness too. The store is then, byte for byte, the one that a cluster destroyed at that time would have left.
-A restore must succeed for that cluster, and has only the store to go by, so it succeeds for both. It prints the time that it goes to.
+A restore must succeed for that cluster, and has only the store to go by, so it succeeds for both. It prints the time that it goes to. `e2e/known/archive_put_back.py` shows it.
 
 ## A short history gave it no mark, and filled its store
 

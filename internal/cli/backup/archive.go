@@ -42,6 +42,7 @@ type archiver struct {
 	*marker
 	holding
 	store objects.Store
+	audit *audit
 
 	head      link            // the newest mark, which is number 0 if there is none
 	from      places          // where the next records start, or nil at the start and after a gap
@@ -72,11 +73,13 @@ func Archive(ctx context.Context, c *client.Client, dest string, o ArchiveOption
 	a := &archiver{ArchiveOptions: o, marker: newMarker(c, status, o.Parallel, new(Progress)), store: store, spent: map[string]bool{}, prune: make(chan struct{}, 1)}
 	defer a.close()
 	defer a.dropRenewal()
-	var pruning sync.WaitGroup
-	defer pruning.Wait()
+	a.audit = &audit{store: store, known: map[markName]needs{}}
+	var chores sync.WaitGroup
+	defer chores.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	pruning.Go(func() { keepPruning(ctx, store, status.Cluster, o, a.prune) })
+	chores.Go(func() { a.audit.keepOn(ctx, o) })
+	chores.Go(func() { keepPruning(ctx, store, status.Cluster, o, a.prune) })
 	for ctx.Err() == nil {
 		next := time.Now().Add(o.Every)
 		switch err := a.step(ctx); {
@@ -115,6 +118,9 @@ func (a *archiver) report(level slog.Level, state string, details ...any) {
 func (a *archiver) step(ctx context.Context) error {
 	if err := a.catchUp(ctx); err != nil {
 		return err
+	}
+	if loss := a.audit.loss.Load(); loss != nil && loss.snapshots == a.head.Snapshots {
+		a.startOver(loss.cause)
 	}
 	began := a.from == nil
 	// The name comes before a mark, which then has every database that lacks a hold.

@@ -219,11 +219,12 @@ func (c *chain) checkNewest(newest markName) error {
 
 // choose returns the last of some marks that is no later than a moment, or without one the newest.
 func (c *chain) choose(marks []markName, at *Moment) (markName, error) {
+	highest := marks[0]
+	marks = slices.SortedFunc(slices.Values(marks), laterFirst) // a stalled writer can give a late mark a low number
 	newest := marks[0]
 	if at == nil {
-		return newest, c.checkNewest(newest)
+		return newest, c.checkNewest(highest)
 	}
-	marks = slices.SortedFunc(slices.Values(marks), laterFirst) // a stalled writer can give a late mark a low number
 	var found []markName
 	for i, n := range marks {
 		if n.DayMs == at.Ms || i > 0 && n.DayMs < at.Ms && at.Ms < marks[i-1].DayMs {

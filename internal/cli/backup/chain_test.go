@@ -39,3 +39,12 @@ func TestOnlyAMarkThatARestoreInsistsOnIsReported(t *testing.T) {
 		}
 	}
 }
+
+// One archiver's third mark lands after another has reported a later fork of the second.
+func TestARestoreGoesToTheLatestMarkWhateverItsNumber(t *testing.T) {
+	late, reported := markName{3, 30, 30, 1, false}, markName{2, 40, 40, 2, false}
+	c := &chain{names: []markName{late, reported, {2, 20, 20, 1, false}}, witnessed: late}
+	if got, err := c.choose(c.names, nil); err != nil || got != reported {
+		t.Errorf("it goes to %v: %v", got, err)
+	}
+}

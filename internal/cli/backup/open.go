@@ -90,7 +90,7 @@ func (b *Backup) findMark(ctx context.Context, store objects.Store, at *Moment, 
 	if len(kept) == 0 {
 		return fmt.Errorf("%s is missing and there is no mark, so that holds no finished backup or archive", store.Path(manifestName))
 	}
-	b.EarliestMs, b.LatestMs = kept[len(kept)-1].DayMs, kept[0].DayMs
+	b.EarliestMs, b.LatestMs = kept[len(kept)-1].DayMs, slices.MinFunc(kept, laterFirst).DayMs
 	name, err := c.choose(kept, at)
 	if err == nil {
 		err = c.checkFollowed(ctx, kept, name, at)

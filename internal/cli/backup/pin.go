@@ -33,7 +33,7 @@ func (b *Backup) pin(ctx context.Context, store objects.Store, first int64) erro
 }
 
 // lowerToPins returns the lowest of a number and those that are pinned. It deletes the pins that have expired.
-func lowerToPins(ctx context.Context, store objects.Store, first int64, newest markName) (int64, error) {
+func lowerToPins(ctx context.Context, store objects.Store, first, nowMs int64) (int64, error) {
 	pins, err := listPrefix(ctx, store, pinPrefix)
 	if err != nil {
 		return 0, err
@@ -43,7 +43,7 @@ func lowerToPins(ctx context.Context, store objects.Store, first int64, newest m
 		if _, err := fmt.Sscanf(name, pinPrefix+"%d-%d-", &number, &dayMs); err != nil {
 			continue
 		}
-		if newest.DayMs-dayMs < pinLife.Milliseconds() {
+		if nowMs-dayMs < pinLife.Milliseconds() {
 			first = min(first, number)
 		} else if err := store.Delete(ctx, name); err != nil {
 			return 0, err

@@ -35,8 +35,9 @@ func prune(ctx context.Context, store objects.Store, cluster string, o ArchiveOp
 	if err != nil {
 		return err
 	}
+	nowMs := max(newest.DayMs, time.Now().UnixMilli()) // a store that a pin has filled gets no later mark
 	for _, folder := range []string{marksFolder, plansFolder, recordsFolder, snapshotsFolder} {
-		if first, err = lowerToPins(ctx, store, first, newest); err != nil {
+		if first, err = lowerToPins(ctx, store, first, nowMs); err != nil {
 			return err
 		}
 		if err := deleteBelow(ctx, store, folder, first, o.Parallel); err != nil {
@@ -52,28 +53,31 @@ func prune(ctx context.Context, store objects.Store, cluster string, o ArchiveOp
 // A listing that ends too soon would pass for a shorter archive. So this returns no forks unless it has seen what lies beyond them.
 func keptPeriod(ctx context.Context, store objects.Store, keep time.Duration) (newest markName, oldest []markName, _ error) {
 	var forks []markName
-	var whole markName // the last so far
+	var whole markName  // the last so far
+	var last []markName // the forks at which the period ends, unless a late mark has a lower number
 	oldEnough := false
 	for n, err := range listMarks(ctx, store) {
 		if err != nil {
 			return newest, nil, err
 		}
 		if len(forks) > 0 && n.Number != forks[0].Number {
-			if oldEnough {
-				return newest, oldest, nil
+			if oldEnough && last == nil {
+				last = oldest
 			}
 			forks = nil
 		}
 		if !n.Early {
 			newest, whole = cmp.Or(newest, n), n
-			oldEnough = newest.SteadyMs-n.SteadyMs >= keep.Milliseconds()
+			if oldEnough = newest.SteadyMs-n.SteadyMs >= keep.Milliseconds(); !oldEnough {
+				last = nil
+			}
 		}
 		if forks = append(forks, n); n.Number == whole.Number {
 			oldest = forks
 		}
 	}
-	if len(forks) == 0 || forks[0].Number != 1 {
-		return newest, nil, nil
+	if last != nil || len(forks) == 0 || forks[0].Number != 1 {
+		return newest, last, nil
 	}
 	return newest, oldest, nil
 }

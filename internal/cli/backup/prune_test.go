@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"slices"
 	"testing"
@@ -100,13 +101,25 @@ func TestAListingThatEndsTooSoonCostsNoKeptMoment(t *testing.T) {
 }
 
 func TestAPinExpires(t *testing.T) {
-	for newest, want := range map[int64]int64{23: 2, 25: 7} {
-		store := madeArchive(t, append(slices.Clone(renewedTwice), madeMark{newest, 7, false})...)
-		if err := objects.Write(t.Context(), store, pinPrefix+"2-0-x", nil); err != nil {
+	for age, want := range map[time.Duration]int64{23 * time.Hour: 2, 25 * time.Hour: 7} {
+		store := madeArchive(t, append(slices.Clone(renewedTwice), madeMark{9, 7, false})...)
+		pin := fmt.Sprintf("%s2-%d-x", pinPrefix, time.Now().Add(-age).UnixMilli())
+		if err := objects.Write(t.Context(), store, pin, nil); err != nil {
 			t.Fatal(err)
 		}
 		if sets := setsAfterPruning(t, store, time.Hour); sets[0] != want {
-			t.Errorf("after %d hours the sets %v are left", newest, sets)
+			t.Errorf("after %s the sets %v are left", age, sets)
 		}
+	}
+}
+
+func TestALateMarkWithALowNumberIsKept(t *testing.T) {
+	store, ms := madeArchive(t, append(slices.Clone(renewedTwice), madeMark{9, 7, false})...), 8*time.Hour.Milliseconds()
+	l := link{Name: markName{6, ms, ms, 1, false}, From: 3, Cluster: Manifest{Level: format.Level4}}
+	if err := l.write(t.Context(), store); err != nil {
+		t.Fatal(err)
+	}
+	if sets := setsAfterPruning(t, store, 2*time.Hour); sets[0] != 3 {
+		t.Errorf("the sets %v are left", sets)
 	}
 }
