@@ -64,7 +64,7 @@ func cluster(held, plan string) admin.Status {
 	holders, planned := strings.Split(held, ""), strings.Split(plan, "")
 	return admin.Status{
 		Healthy: true, Complete: true, Settled: held == plan, Cluster: "c1", Controller: "a", Copies: 2, MinCopies: 2,
-		Nodes:      []admin.Node{{Name: "a", Up: true}, {Name: "b", Up: true}, {Name: "c", Up: true}},
+		Nodes:      []admin.Node{{Name: "a", Up: true, Drained: !strings.Contains(plan, "a")}, {Name: "b", Up: true}, {Name: "c", Up: true}},
 		Partitions: []admin.Partition{{Active: holders[0], Replicas: holders[1:], Plan: planned, Serving: true, Settled: held == plan}},
 	}
 }

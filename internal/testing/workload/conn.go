@@ -143,7 +143,7 @@ func (c *conn) receive(idle bool) []check.Event {
 		}
 		if call.Kind == check.KindCall {
 			call.Got, call.Idle = c.w.record.Now(), idle
-			call.Atomic = c.w.config.Crossings && isShort(calls[i+1:])
+			call.Atomic = c.w.config.Crossings && !c.w.config.OlderGateways && isShort(calls[i+1:])
 			if c.w.config.Shared && call.Commands[0][0] == "CHANGES.READ" {
 				check.Condense(call.Reply, c.w.owns)
 			}
