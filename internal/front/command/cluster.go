@@ -312,9 +312,10 @@ func clusterIdentity(c *Call) {
 		c.Out.Error("CLUSTERDOWN This node has no map yet")
 		return
 	}
-	c.Out.Map(3)
+	c.Out.Map(4)
 	WriteIdentity(c.Out, m)
 	intField(c.Out, "confines", 1) // it knows BATON CONFINE
+	intField(c.Out, "brief", 1)    // and once.Brief
 }
 
 func (l *layout) encodeActives(w *resp.Writer, since uint64) (nodes int) {

@@ -47,6 +47,7 @@ type Job struct {
 	Access   command.Access      // at EXEC, for each attempt to start from
 	Tagged   bool                // it came on a link
 	Numbered *partition.Numbered // if it is such a write
+	MaxReply int                 // or 0; a job with a longer one is undone
 	Unlogged *bool               // of a numbered read: whether its reply turned out too long to log
 	Owed     bool                // it publishes for a transaction that is saved, and so cannot be refused for lack of room
 	Stamp    *record.Stamp       // of that message, if it comes from a partition's outbox
@@ -96,7 +97,7 @@ func (j *Job) clone() *Job {
 	clone := &Job{
 		Steps: slices.Clone(j.Steps), Slot: j.Slot, Exec: j.Exec, Access: j.Access, Tagged: j.Tagged, Numbered: j.Numbered,
 		Unlogged: j.Unlogged, Owed: j.Owed, Stamp: j.Stamp, Mails: j.Mails, Watched: j.Watched, dueKeys: j.dueKeys,
-		Part: j.Part, Declared: j.Declared,
+		Part: j.Part, Declared: j.Declared, MaxReply: j.MaxReply,
 	}
 	if j.Tagged {
 		clone.Watches = slices.Clone(j.Watches)

@@ -48,6 +48,8 @@ func (x *Executor) runMetered(j *Job, call *command.Call, t *partition.Txn, step
 		// What the job has popped or removed needs no more memory as a stored reply than it had.
 		if reply := out.Buf[len(before):]; !t.MayStore(reply[min(max(call.HandedOver, 0), len(reply)):]) {
 			err = errNoRoomForReply
+		} else if j.MaxReply > 0 && len(reply) > j.MaxReply {
+			err = errUndelivered
 		}
 	}
 	if x.Lacks == 0 {

@@ -14,6 +14,8 @@ const errNoScript = "NOSCRIPT No matching script. Please use EVAL."
 
 var errNoRoomForReply = errors.New("OOM command not allowed when the stored replies of numbered writes have filled the node's memory")
 
+var errUndelivered = errors.New(once.Undelivered)
+
 // takeTurn reports whether a numbered write is to run. If not, it has ended t and queued the answer.
 func (x *Executor) takeTurn(j *Job, t *partition.Txn) (runs bool) {
 	var g partition.Gate

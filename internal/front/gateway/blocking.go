@@ -54,10 +54,17 @@ type blockedPop struct {
 	sawEmpty bool
 	// unresolved says that the command has a "$", and must not be sent yet.
 	unresolved bool
+	// briefAt is when to try again, after an element that was too long for a gateway that is short of room (unread.go).
+	briefAt host.Instant
 }
 
 // ready reports whether the write is due.
 func (p *blockedPop) ready() bool { return (p.called || p.answered) && !p.unresolved }
+
+func (p *blockedPop) lacksRoom() bool {
+	c := p.client
+	return c.worker.lacksRoomFor(c.starting) || c.worker.now < p.briefAt && c.worker.isShortFor(c.starting)
+}
 
 // describe encodes the two requests.
 func (p *blockedPop) describe(args [][]byte, pop command.Pop) {
@@ -141,13 +148,13 @@ func (p *blockedPop) proceed(unsure bool) {
 		c.out.NullArray()
 		c.keepInOrder(start)
 		p.end()
-	case w.now >= p.due && (!p.ready() || c.account.queues == nil || behindDoubt || w.lacksRoomFor(c.starting) || c.waiting.line != nil || c.account.queueFor(p.slot).late):
+	case w.now >= p.due && (!p.ready() || c.account.queues == nil || behindDoubt || p.lacksRoom() || c.waiting.line != nil || c.account.queueFor(p.slot).late):
 		c.refuse(cmp.Or(c.unreachable(), errUnavailable))
 		c.keepInOrder(start)
 		p.end()
 	case c.account.queues == nil || behindDoubt:
 		c.task.RunBy(min(p.due, w.now.Add(min(time.Millisecond+w.now.Sub(p.arrived)/8, mapPollTime))))
-	case p.ready() && w.lacksRoomFor(c.starting):
+	case p.ready() && p.lacksRoom():
 		c.task.RunBy(w.now.Add(sparedPoll))
 	case c.waiting.line != nil:
 		c.task.RunBy(p.due)
@@ -261,6 +268,11 @@ func (p *blockedPop) waitAnswered(answer []byte) {
 // writeAnswered returns the client's reply, which is nothing if the pop is to wait again.
 func (p *blockedPop) writeAnswered(reply []byte) []byte {
 	p.write = nil
+	if w := p.client.worker; string(reply) == "-"+errUndelivered+"\r\n" {
+		p.briefAt, p.called = w.now.Add(w.cfg.Timeout), true
+		p.client.task.Post()
+		return nil
+	}
 	if null := len(reply) == 0 || string(reply) == "*-1\r\n" || string(reply) == "$-1\r\n" || string(reply) == "_\r\n"; !null {
 		p.end()
 		return reply

@@ -22,6 +22,7 @@ type budget struct {
 	// Those that cannot be closed count apart (unread.go). sparedBytes is their sum.
 	spared      map[*client]int64
 	sparedBytes atomic.Int64
+	shortSince  atomic.Int64 // when that last reached half the limit
 }
 
 // spare records what a spared client holds now.
@@ -29,6 +30,9 @@ func (b *budget) spare(c *client, bytes int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.total += enter(&b.holders, c, 0)
+	if b.sparedBytes.Load() < b.limit/2 {
+		b.shortSince.Store(int64(c.worker.now))
+	}
 	b.sparedBytes.Add(enter(&b.spared, c, bytes))
 }
 

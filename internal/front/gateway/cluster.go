@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"slices"
@@ -111,7 +112,7 @@ func (l *link) identify(reply []byte) error {
 		}
 	}
 	a.enter(id.Cluster)
-	l.identified = true
+	l.identified, l.knowsBrief = true, bytes.Contains(reply, []byte("\r\nbrief\r\n"))
 	l.command("CLIENT", "SETINFO", "LIB-VER", once.LevelLabel(format.Latest))
 	l.confine()
 	l.follow()

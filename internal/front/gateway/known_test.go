@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -91,4 +92,17 @@ func TestKnownIssueAnElementIsLostWithItsGateway(t *testing.T) {
 	_, err := c.receive()
 	left := direct.send("LLEN q").next()
 	known.Issue(t, err != nil && left.String() == ":0", "LPOP got %v, and LLEN gives %s", err, left)
+}
+
+func TestKnownIssueClientsThatDoNotReadStopPopsOfLargeElements(t *testing.T) {
+	w := newWorld(t, gateway.Config{BufferBytes: 16 << 20})
+	w.ShortIO = 0
+	c := w.dial()
+	for range 4 {
+		c.says("RPUSH q "+strings.Repeat("v", 2<<20), ":…")
+		w.dial().send("LPOP q")
+		w.pass(2 * time.Second)
+	}
+	reply := c.says("RPUSH other "+strings.Repeat("v", 100<<10), ":1").send("LPOP other").next().String()
+	known.Issue(t, strings.HasPrefix(reply, "-"), "LPOP got %.50s", reply)
 }

@@ -58,6 +58,7 @@ type link struct {
 	// and up that it has also answered the request for its map.
 	up, greeted, identified bool
 	confinable              bool        // see confine.go
+	knowsBrief              bool        // its node takes once.Brief
 	grant                   *auth.Grant // the node's, or nil if that is not known (granted.go)
 
 	congested bool // a queue had to stop sending, because out was full

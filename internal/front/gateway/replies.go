@@ -61,7 +61,7 @@ func (c *client) hasRoom() bool {
 	if c.state.Rights == 0 {
 		return held < smallBytes/4
 	}
-	return c.blocker == nil && !c.busy && !c.spared && c.pending < maxPending && held+c.pending*c.replyBytes < maxHeldBytes
+	return c.blocker == nil && !c.busy && !c.spared && !c.awaitsBriefReply() && c.pending < maxPending && held+c.pending*c.replyBytes < maxHeldBytes
 }
 
 // await lists a request whose reply the client is to get.
@@ -71,6 +71,7 @@ func (c *client) await(r *request) {
 	if r.mayPop = r.writes() && (r.mayPop || r.pop != nil); r.mayPop {
 		c.pops++
 	}
+	c.keepBrief(r)
 	r.due, r.worked = c.nextTimeout()
 	if r.verb == once.Watch {
 		c.watching++

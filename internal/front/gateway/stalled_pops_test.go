@@ -219,3 +219,28 @@ func TestANodeKeepsAForwardedReplyInOthersWayOnlyIfItMayHavePopped(t *testing.T)
 		})
 	}
 }
+
+func TestClientsThatDoNotReadTheirElementsStopNoSmallPop(t *testing.T) {
+	const limit = 16 << 20
+	w := newWorld(t, gateway.Config{BufferBytes: limit})
+	w.ShortIO = 0
+	c, far := w.dial().says("RPUSH small 1 2 3 4 5", ":5"), w.keyApartFrom("small")
+	for range 5 {
+		c.says("RPUSH large "+strings.Repeat("v", limit/4), ":…")
+	}
+	var stalled []*conn
+	for range 4 {
+		stalled = append(stalled, w.dial().send("EVAL return~redis.call('LPOP',KEYS[1]) 1 large"))
+		w.pass(2 * time.Second)
+	}
+	c.says("LPOP small", `$"1"`, "BLPOP small 0", pair("small", "2"), "EVAL return~redis.call('LPOP',KEYS[1]) 1 small", `$"3"`)
+	c.says("MULTI", "+OK", "LPOP small", "+QUEUED", "INCR "+far, "+QUEUED", "EXEC", `*[$"4" :1]`)
+	c.says("LPOP large", "-UNAVAILABLE Too many…", "BLPOP large 0.1", "-UNAVAILABLE…", "EVAL return~redis.call('LPOP',KEYS[1]) 1 large", "-UNAVAILABLE Too many…")
+	c.says("MULTI", "+OK", "LPOP small", "+QUEUED", "LPOP large", "+QUEUED", "INCR "+far, "+QUEUED", "EXEC", "-UNAVAILABLE Too many…")
+	c.says("LLEN small", ":1", "LLEN large", ":1", "GET "+far, `$"1"`).send("BLPOP large 0")
+	w.pass(5 * time.Second)
+	for _, other := range stalled {
+		other.expect(`$"vvv…`)
+	}
+	c.expect(`*[$"large" $"vvv…`)
+}

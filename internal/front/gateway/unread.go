@@ -2,19 +2,22 @@ package gateway
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/platform/host"
 )
 
 // The reply to a write may hold the only copy of what it popped, so a client that is owed such a one is never closed. Where
 // another would be, to free its memory, it is spared: it starts nothing more until it has read its replies, and what it
 // holds counts apart from the budget. That is bounded by starting no pops, and then no scripts or transactions, while
-// there is too much.
+// there is too much. If that lasts, those clients may never read. Others then go on, one such command at a time, which the
+// node undoes unless its reply is brief.
 
 const (
-	errUndelivered = "UNAVAILABLE Too many replies are waiting for their clients, and the command changed nothing"
+	errUndelivered = once.Undelivered
 	// sparedPoll is how often a command that waits for those to be read looks again.
 	sparedPoll = 20 * time.Millisecond
 )
@@ -25,6 +28,7 @@ type debt struct {
 	// How much of the output is unsent, up to the last reply to a write, and to the last that may hold an element.
 	writeBytes, elementBytes int
 	spared                   bool
+	brief                    bool // its last request is
 }
 
 // owe is given each request whose reply has been added to the output.
@@ -89,7 +93,29 @@ func (c *client) countsApart() bool {
 }
 
 // lacksRoomFor reports whether a command must wait for spared clients to read their replies.
-func (w *worker) lacksRoomFor(spec *command.Spec) bool {
+func (w *worker) lacksRoomFor(spec *command.Spec) bool { return w.isShortFor(spec) && !w.mayBeBrief() }
+
+func (w *worker) mayBeBrief() bool {
+	for _, a := range w.accounts {
+		if slices.ContainsFunc(a.links, func(l *link) bool { return l.identified && !l.knowsBrief }) {
+			return false
+		}
+	}
+	return w.now.Sub(host.Instant(w.budget.shortSince.Load())) >= w.cfg.Timeout
+}
+
+// keepBrief is given each request that starts.
+func (c *client) keepBrief(r *request) {
+	if c.brief = r.mayPop && c.worker.isShortFor(r.spec) && r.args+2 <= once.MaxArgs; c.brief {
+		r.buf, r.args = append(once.AppendCommand(nil, [][]byte{[]byte(once.Brief)}), r.buf...), r.args+2
+		r.endsBatch = true
+	}
+}
+
+// awaitsBriefReply reports whether the client must read one before it starts more.
+func (c *client) awaitsBriefReply() bool { return c.brief && c.pops+c.elementBytes > 0 }
+
+func (w *worker) isShortFor(spec *command.Spec) bool {
 	spared := w.budget.sparedBytes.Load()
 	runsOthers := spec.Write && spec.Scope == command.Script || spec.Name == "exec"
 	return spared >= w.budget.limit && runsOthers || spared >= w.budget.limit/2 && spec.HandsOver

@@ -89,6 +89,14 @@ const (
 	MaxPartitions = 64
 )
 
+// Brief is a command that may come before a write's others. If the reply is then over MaxBriefBytes, the write changes
+// nothing and gets Undelivered.
+const (
+	Brief         = "BRIEF"
+	MaxBriefBytes = 64 << 10
+	Undelivered   = "UNAVAILABLE Too many replies are waiting for their clients, and the command changed nothing"
+)
+
 // These say when a node hands a request back, so that its gateway can send others first, or refuse it with no doubt.
 const (
 	// HoldUpTime is how long a request waits behind a slow one.

@@ -70,7 +70,7 @@ func (ln *Link) submitLoose(h *once.Header, args [][]byte) {
 func (tr *track) read(req *across.Request, args [][]byte) {
 	j := &req.Job
 	*j = exec.Job{Slot: tr.firstSlot, Access: tr.Client.Access, Tagged: true, Mails: tr.header.Verb == once.Write}
-	for len(args) > 0 && j.Failure == "" {
+	for args = cutBrief(j, args); len(args) > 0 && j.Failure == ""; {
 		words, rest, _ := once.CutCommand(args)
 		if !command.Is(words[0], "watch") {
 			break

@@ -239,7 +239,7 @@ func (tr *track) perform(args [][]byte) (done bool) {
 		tr.stamp, _ = record.ParseStamp(args[0])
 		j.Stamp, args = &tr.stamp, args[1:]
 	}
-	switch j.Failure = tr.assemble(&j, args); {
+	switch j.Failure = tr.assemble(&j, cutBrief(&j, args)); {
 	case verb == once.Write && j.Failure == "" && len(j.Steps) == 1 && j.Steps[0].Spec.Name == "flushall" && tr.copy.ID() == 0 && !tr.Op.MapChecked:
 		return tr.checkMapFirst(args)
 	case len(j.Steps) == 1 && tr.awaitsListeners(j.Steps[0].Spec):
@@ -294,4 +294,13 @@ func (tr *track) countCalls() {
 			}
 		}
 	}
+}
+
+// cutBrief returns a request's commands without any once.Brief before them.
+func cutBrief(j *exec.Job, args [][]byte) [][]byte {
+	if len(args) > 2 && string(args[0]) == "1" && string(args[1]) == once.Brief {
+		j.MaxReply = once.MaxBriefBytes
+		return args[2:]
+	}
+	return args
 }
