@@ -11,4 +11,6 @@
 
 The store's own count could not tell what a write adds: a delete also takes memory until its undo is released, and must never be refused. The 32 KiB let a queue drain, since a delivery adds a little before its acknowledgement frees it.
 
-**Cost.** Each write reads the node's room. Far past the limit it also looks its keys up twice more. Neither was measured. There, a script that adds data is undone with `OOM` even with `allow-oom`, and deliveries get `OOM` if other writes have used up the 32 KiB, until something is removed from that partition. A replica of v0.4.0 does not say how far past its limit it is.
+An independent tester of the fix (a model) found two ways in which the first version stopped a queue. On a trimmed stream, an acknowledgement gave back only an average row, which is less than its delivery took. And a read of many streams, or a long claim, was refused whole, where it now gives fewer entries. Their tests are in `command/draining_test.go`.
+
+**Cost.** Each write reads the node's room. Far past the limit it also looks its keys up twice more. Neither was measured. There, a script that adds data is undone with `OOM` even with `allow-oom`, and deliveries get `OOM` if other writes or new consumers have used up the 32 KiB, until something is removed from that partition. A replica of v0.4.0 does not say how far past its limit it is.

@@ -51,3 +51,5 @@ That left next to no margin. We had blamed the fills' steps, but at the peaks on
 Their tests are `TestAHeapNearItsTargetIsNotWarmed`, `TestAHeapOfHugeBuffersGetsLessRoomThanOneOfConnections` and `TestATurnThatIsKeptLastsThroughLaterSteps`.
 
 **What remains.** At `memory-limit` there is still no margin. Links, requests, the journal, snapshots and fills each bound their own copies of such a value, and nothing bounds the sum, which reached 15. `e2e/known/fills_of_huge_values_outgrow_a_small_node.py` is that last row. Two more runs gave 495 and 517, so it goes on until a node is within one value of 512 MiB.
+
+A later try had the arena return its free pages at once, in place of keeping 32 MiB. In one run the peak was 605 MiB, against 497 and 507 without it, so it was not kept. Samples just after two peaks showed a refilled node with 240 MiB of keys under its limit of 205, and up to 96 MiB of records in its logs.

@@ -6,8 +6,10 @@
 
 **Cause.** `strings.Index` can take quadratic time for a long text. The script paid afterwards, as if it were linear.
 
-**Fix.** Only the first 32 bytes are sought that way. The rest is compared in growing pieces, each paid for first. That script is now stopped after 0.1 s. The only other such search of a client's text, for channel patterns, has a bounded text.
+**Fix.** A text of over 32 bytes is sought by a rolling hash, and each comparison is paid for first. That script now gets its answer. The only other such search of a client's text, for channel patterns, has a bounded text.
 
-**Tests.** `TestAPlainSearchPaysForEachFalseStart`, `TestAPlainSearchFindsTheFirstMatchOfALongText`.
+The first version sought the first 32 bytes, and paid for each false start. An independent tester of the fix (a model) showed that this stopped searches of uniform text which used to run.
 
-**Cost.** A false start of 32 bytes or more costs at least one step.
+**Tests.** `TestAPlainSearchOfRepetitiveTextEnds`, `TestAPlainSearchOfUniformTextCostsNoMoreThanAnyOther`, `TestAPlainSearchPaysForEachFalseStart`, `TestAPlainSearchFindsTheFirstMatchOfALongText`.
+
+**Cost.** A search for a long text looks at every byte, where it could skip ahead. Not measured.

@@ -167,7 +167,7 @@ type claim struct {
 }
 
 func (c *Call) newClaim(name string) (k claim, ok bool) {
-	k = claim{Call: c, timeMs: c.Tx.Now(), deliveries: timeline.None, room: maxDeliveryBytes, group: c.Args[2], consumer: c.Args[3]}
+	k = claim{Call: c, timeMs: c.Tx.Now(), deliveries: timeline.None, room: c.claimRoom(), group: c.Args[2], consumer: c.Args[3]}
 	k.idleMs, ok = c.atLeast(c.Args[4], math.MinInt64, "ERR Invalid min-idle-time argument for "+name)
 	return k, ok && c.checkName(k.consumer)
 }

@@ -204,6 +204,21 @@ func (r *read) allowance(c *Call, v timeline.View) int {
 	return max(0, pendingInExcess-v.InGroup(timeline.Pending, r.group).Len())
 }
 
+// mayPend is how many entries one command may give a consumer. Far past the limit, more would have all of it refused.
+func (c *Call) mayPend(group, consumer []byte) int {
+	const memoryPerLogged = 4 // with the consumer's own row, at the most
+	if !store.FarPastLimit(c.Tx.Room()) {
+		return maxDeliveryBytes
+	}
+	return max(1, c.Tx.Slack()/(memoryPerLogged*timeline.DeliveryBytes(group, consumer)))
+}
+
+// claimRoom is that of XCLAIM or XAUTOCLAIM.
+func (c *Call) claimRoom() deliveryRoom {
+	group, consumer := c.Args[2], c.Args[3]
+	return deliveryRoom(min(maxDeliveryBytes, c.mayPend(group, consumer)*timeline.DeliveryBytes(group, consumer)))
+}
+
 func (r *read) check(c *Call) bool {
 	for i, key := range r.keys {
 		v, ok := c.timeline(key)
@@ -250,6 +265,7 @@ func xread(c *Call) {
 		return
 	}
 	start, served, room := len(c.Out.Buf), 0, deliveryRoom(maxDeliveryBytes)
+	mayPend := c.mayPend(r.group, r.consumer)
 	for i, key := range r.keys {
 		v := c.anyTimeline(key)
 		var group timeline.Row
@@ -258,8 +274,9 @@ func xread(c *Call) {
 		}
 		s := r.source(v, &group, r.ids[i])
 		_, again := history(r.ids[i])
-		if again = again && r.inGroup; r.inGroup && !again {
-			s = s.First(r.allowance(c, v))
+		if again = again && r.inGroup; r.inGroup && !again && !r.noAck {
+			s = s.First(min(r.allowance(c, v), mayPend))
+			mayPend -= s.Len()
 		}
 		if again || s.Len() > 0 && room > 0 {
 			if served++; !c.Out.Resp3() {

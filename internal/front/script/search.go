@@ -29,34 +29,36 @@ func (v *vm) find(positions bool) int {
 	return v.push(lua.LNumber(m.start+1), lua.LNumber(m.end)) + v.push(m.results()[:m.count]...)
 }
 
-// indexOf is strings.Index, paid for as it goes. For a long text that can take quadratic time, so it is given only the start.
+// indexOf is strings.Index, and pays for it. That can take quadratic time for a long text, so such a one is sought by a
+// rolling hash, and each comparison is paid for first.
 func (v *vm) indexOf(subject, text string) int {
-	const headBytes = 32
-	head, tail := text[:min(len(text), headBytes)], text[min(len(text), headBytes):]
-	for from := 0; from+len(text) <= len(subject); from++ {
-		i := strings.Index(subject[from:len(subject)-len(tail)], head)
-		if i < 0 {
-			v.spend((len(subject) - from) / textPerStep)
-			break
+	const shortBytes, base = 32, 0x9e3779b97f4a7c15
+	if len(text) <= shortBytes {
+		before, _, found := strings.Cut(subject, text)
+		if v.spend(len(before) / textPerStep); !found {
+			return -1
 		}
-		v.spend(i / textPerStep)
-		if from += i; v.startsWith(subject[from+len(head):], tail) {
-			return from
+		return len(before)
+	}
+	want, hash, power := uint64(0), uint64(0), uint64(1)
+	for i := range len(text) {
+		want, power = want*base+uint64(text[i]), power*base
+	}
+	for end := range len(subject) {
+		start := end + 1 - len(text)
+		if hash = hash*base + uint64(subject[end]); start > 0 {
+			hash -= power * uint64(subject[start-1])
+		}
+		if start < 0 || hash != want {
+			continue
+		}
+		if v.spend(len(text) / bytesPerStep); subject[start:end+1] == text {
+			v.spend(start / textPerStep)
+			return start
 		}
 	}
+	v.spend(len(subject) / textPerStep)
 	return -1
-}
-
-// startsWith pays for about as much as it has to compare. The subject must be no shorter than the text.
-func (v *vm) startsWith(subject, text string) bool {
-	for n := 2 * bytesPerStep; text != ""; n *= 2 {
-		n = min(n, len(text))
-		if v.spend(1 + n/bytesPerStep); subject[:n] != text[:n] {
-			return false
-		}
-		subject, text = subject[n:], text[n:]
-	}
-	return true
 }
 
 func stringGMatch(v *vm) int {

@@ -6,9 +6,20 @@ import (
 )
 
 func TestAPlainSearchPaysForEachFalseStart(t *testing.T) {
-	const source = `local unit = "abcdefghijklmnopq" return unit:rep(20000):find(unit:rep(10000) .. "!", 1, true)`
+	// A Thue-Morse string and its opposite have the same hash in any base, modulo 2^64.
+	const source = `
+		local a, b = "a", "b"
+		for _ = 1, 11 do a, b = a .. b, b .. a end
+		return a:rep(400):find(a:rep(200) .. b, 1, true)`
 	if got, err := runWith(t, source, Request{Steps: 500_000}); !errors.Is(err, ErrOverBudget) {
-		t.Errorf("comparing 1.7 GB gave %q, %v", got, err)
+		t.Errorf("comparing 80 MB gave %q, %v", got, err)
+	}
+}
+
+func TestAPlainSearchOfRepetitiveTextEnds(t *testing.T) {
+	const source = `local unit = "abcdefghijklmnopq" return unit:rep(1e6):find(unit:rep(5e5) .. "!", 1, true)`
+	if got, err := runWith(t, source, Request{Steps: fullSteps}); got != "$-1|" || err != nil {
+		t.Errorf("got %q, %v", got, err)
 	}
 }
 
@@ -27,6 +38,13 @@ func TestAPlainSearchFindsTheFirstMatchOfALongText(t *testing.T) {
 		end
 		return 1`
 	if got, err := runWith(t, source, Request{Steps: fullSteps}); got != ":1|" || err != nil {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestAPlainSearchOfUniformTextCostsNoMoreThanAnyOther(t *testing.T) {
+	const source = `return ("0"):rep(1e6):find(("0"):rep(64) .. "1", 1, true)`
+	if got, err := runWith(t, source, Request{Steps: 300_000}); got != "$-1|" || err != nil {
 		t.Errorf("got %q, %v", got, err)
 	}
 }

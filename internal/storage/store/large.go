@@ -20,6 +20,13 @@ type large struct {
 
 const unknownBytes = -1 << 60
 
+// tallyUnseen follows the removal of items that nobody has visited.
+func (c *large) tallyUnseen(removed int) {
+	if c.count -= removed; c.encodedBytes >= 0 {
+		c.encodedBytes = unknownBytes
+	}
+}
+
 func (e entry) large() *large { return (*large)(unsafe.Pointer(unsafe.SliceData(e.value()))) }
 
 func (m *memory) newLarge(t record.Type, key []byte) entry {

@@ -80,7 +80,7 @@ func (tx *Tx) splice(p position, key []byte, start, count int, run []byte, n int
 		v.entry = s.clone(v.entry, key)
 		c := v.entry.large()
 		s.removeRun(&c.ranks, start, count, c.count)
-		c.count, c.encodedBytes = c.count-count, unknownBytes
+		c.tallyUnseen(count)
 		s.insertRun(v.entry, start, run)
 		tx.swap(p, key, v)
 	default:

@@ -57,7 +57,10 @@ func (tx *Tx) Room() int64 {
 // FarPastLimit reports whether a Tx with that Room must be told what its keys gain.
 func FarPastLimit(room int64) bool { return room < -maxExcessBytes }
 
-// Charge tells it. Weights are estimates, so it believes no more than the store has grown by.
+// Slack is how much more the keys may gain, if the Tx is FarPastLimit.
+func (tx *Tx) Slack() int { return int(maxOverdraftBytes - tx.overdraft) }
+
+// Charge tells it what they have. Weights are estimates, so it believes no more than the store has grown by.
 func (tx *Tx) Charge(gain int64) {
 	tx.overdraft = min(tx.overdraft+gain, tx.store.overdraft+max(tx.Growth(), 0))
 }

@@ -63,7 +63,7 @@ func (tx *Tx) cutRows(p position, key []byte, from, count int) {
 		v.entry = s.clone(v.entry, key)
 		c := v.entry.large()
 		s.removeRun(&c.names, from, count, c.count)
-		c.count, c.encodedBytes = c.count-count, unknownBytes
+		c.tallyUnseen(count)
 		tx.swap(p, key, v)
 		return
 	}

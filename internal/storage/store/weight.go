@@ -37,8 +37,12 @@ func weightOf(v Value) weight {
 func (w weight) since(was weight) int {
 	gain := w.overhead - was.overhead
 	switch {
-	case w.drift != 0 && w.items < was.items:
-		return gain - (was.items-w.items)*(was.bytes/was.items)
+	case w.drift != 0 && w.items < was.items: // they may have gone uncounted, or been larger than the average
+		lost := (was.items - w.items) * (was.bytes / was.items)
+		if was.drift != 0 {
+			lost = max(lost, was.drift-w.drift)
+		}
+		return gain - lost
 	case w.drift != 0 && was.drift != 0:
 		return gain + w.drift - was.drift
 	}
