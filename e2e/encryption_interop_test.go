@@ -216,7 +216,7 @@ func TestAClusterInTheClearTakesUpTLSAndFinishesItsUpgradeWithoutAStop(t *testin
 	noError(t, c.Wait(ctx, func(s *admin.Status) bool { return len(s.Gateways) == 1 }))
 	out, err := c.RunCLI(ctx, "upgrade", "--finish")
 	saying(t, err, "cannot be finished")
-	for _, name := range []string{"n0", "n1", "n2", g.Addr} {
+	for _, name := range []string{"n0", "n1", "n2", g.Addr + ` \(user default\)`} {
 		if !regexp.MustCompile("settings of " + name + ": .*needs a certificate").MatchString(out) {
 			t.Errorf("%s is not named in %q", name, out)
 		}

@@ -108,7 +108,7 @@ func TestAClusterOfTheOldestReleaseIsUpgradedUnderLoad(t *testing.T) {
 	}
 
 	op.await("only the gateway is left", func(s *admin.Status) bool {
-		return slices.Equal(s.Upgrade.Left, []string{"restart these gateways with the new release: " + late.Addr})
+		return slices.Equal(s.Upgrade.Left, []string{"restart these gateways with the new release: " + late.Addr + " (user default)"})
 	})
 	op.refuses("nothing was changed", "upgrade", "--finish")
 	endLate()
