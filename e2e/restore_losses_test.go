@@ -1,7 +1,11 @@
 package e2e_test
 
 import (
+	"context"
+	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cluster/admin"
@@ -23,4 +27,31 @@ func TestARestoreFailsIfARecoveryHasGivenUpWhatItLoaded(t *testing.T) {
 	o.must(o.cluster.WaitHealthy(o.ctx))
 	o.must(gatewayApp(t, o.cluster, 0).Set(o.ctx, "other", 1, 0).Err()) // so the sequence is the backup's again
 	o.refuses("partition 0: it has lost what was loaded", "restore", dir, "--copies", "1")
+}
+
+func TestARecoveryDuringARestoreEndsAndTheRestoreGoesOn(t *testing.T) {
+	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 256})
+	d.must(appOf(t, d.Cluster).Set(d.ctx, "sold", 1, 0).Err())
+	dir := d.backUp()
+	o := operate(t, testcluster.New(t, testcluster.Options{Nodes: 3, NoInit: true}))
+	first := o.cluster.Command(o.ctx, "restore", dir, "--copies", "1", "--parallel", "1")
+	o.must(first.Start())
+	lost := o.cluster.Node(2)
+	soon(t, "a partition to be loaded", func() bool { files, _ := filepath.Glob(lost.Dir + "/snapshot-?????"); return len(files) > 4 })
+	lost.Kill()
+	o.must(first.Process.Kill())
+	saying(t, first.Wait(), "killed")
+	o.await("the node is down", func(s *admin.Status) bool { return s.Controller != "" && client.Count(s).Up == 2 })
+
+	ctx, cancel := context.WithTimeout(o.ctx, time.Minute)
+	defer cancel()
+	if out := succeeds(o.cluster.RunCLI(ctx, "recover", "--yes", "--accept-torn"))(t); !strings.Contains(out, "run baton restore again") {
+		t.Fatalf("recover says %q", out)
+	}
+	o.must(lost.Wipe())
+	o.must(lost.Restart(o.ctx))
+	o.cli("restore", dir, "--copies", "1")
+	if sold := succeeds(gatewayApp(t, o.cluster, 0).Get(o.ctx, "sold").Result())(t); sold != "1" {
+		t.Errorf("the key is %q", sold)
+	}
 }

@@ -12,4 +12,6 @@
 | That, the new fault and eight clients | 1 of 300 |
 | That fault with its own writes | 8 of 300 |
 
+The fault runner caught it in its first run with late refills, of `--faults slow-epoch --clients 100 --gateways 0 --duration 30s`. Without them, and with one disk far slower than the rest, two runs had missed it.
+
 **Test.** `go run ./internal/testing/planted refill-undoes-the-tail`.

@@ -14,6 +14,7 @@ import (
 
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/format"
 )
 
@@ -128,12 +129,24 @@ func (o *Operator) force(ctx context.Context, r Recovery, level format.Level) er
 
 func (o *Operator) awaitRecovered(ctx context.Context, losses []admin.Loss) error {
 	losses = slices.DeleteFunc(losses, func(l admin.Loss) bool { return l.Source == "" })
+	unloaded := 0
 	if err := o.wait(ctx, func(status *admin.Status) (string, bool) {
-		return "recovering", !slices.ContainsFunc(losses, func(l admin.Loss) bool { return !status.Partition(l.Partition).Serving })
+		unloaded = 0
+		for _, l := range losses {
+			if row := status.Partition(l.Partition); row.Problem == partmap.AwaitsBackup {
+				unloaded++
+			} else if !row.Serving {
+				return "recovering", false
+			}
+		}
+		return "recovering", true
 	}); err != nil {
 		return err
 	}
 	o.printf("recovered %s\n", count(len(losses), "partition"))
+	if unloaded > 0 {
+		o.printf("the backup has yet to be loaded into %d of them: run baton restore again\n", unloaded)
+	}
 	return nil
 }
 

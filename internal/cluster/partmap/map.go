@@ -218,3 +218,6 @@ func (s *Settings) SlotsOf(p record.PartitionID) (first, last int) {
 	width := Slots / s.Partitions
 	return int(p) * width, (int(p)+1)*width - 1
 }
+
+// AwaitsBackup is the problem that status gives a partition which only a restore can start.
+const AwaitsBackup = "waiting for its snapshot from the backup"

@@ -21,7 +21,7 @@ func (c *Copy) problem(m *partmap.Map) string {
 	case l.phase == handingOver:
 		return "handing over to " + m.Name(l.successor.Node)
 	case l.phase == preparing && c.log.Last.Index == 0 && m.RestoredEpoch != 0:
-		return "waiting for its snapshot from the backup"
+		return partmap.AwaitsBackup
 	case !l.outwaited:
 		return "waiting for earlier leases to run out"
 	case f != nil && !m.Live(f.Member):
