@@ -4,8 +4,10 @@
 
 **Cause.** Raft takes no proposal while it hands over. The controller resigned again before each proposal, and always to the same voter, which only a proposal could mark as down.
 
-**Fix.** It resigns only when it has nothing to propose. Any controller that resigns gives a successor two timeouts, and then asks the next voter.
+**Fix.** It resigns only when it has nothing to propose. Any controller that resigns gives a successor two timeouts, then works on, and later asks the next voter.
 
-**Test.** `TestAStoppingControllerFailsItsFrozenSuccessorOver`.
+At first it asked the next at once. Each attempt puts off Raft's check for a majority, so a controller that was cut off never stepped down, as an existing test showed. It now waits for that check.
+
+**Tests.** `TestAStoppingControllerFailsItsFrozenSuccessorOver`, `TestAControllerThatIsCutOffStepsDown`.
 
 **Cost.** None measured.

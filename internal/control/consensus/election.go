@@ -16,6 +16,7 @@ import (
 
 const (
 	ticksPerTimeout = 6
+	quorumTicks     = 2 * ticksPerTimeout
 	// busiestGroup is the most voters that get heartbeats at the full rate. A larger group gets no more in total, so
 	// each voter waits longer.
 	busiestGroup = 60
@@ -39,6 +40,8 @@ type election struct {
 
 	successor  partmap.NodeID // the last that this node asked to take over
 	resignedAt host.Instant
+	// resignTicks must pass before it asks another. Each attempt puts off the library's check for a majority by so many.
+	resignTicks int
 
 	// early is the last pre-vote that came while this node had a leader. The library ignores those.
 	early   *pb.Message
@@ -95,7 +98,7 @@ func (g *Group) LostContact(id partmap.NodeID) {
 
 // Resign asks another voter to take over. They are asked in turn, since the last may have failed.
 func (g *Group) Resign(fit func(partmap.NodeID) bool) {
-	if _, ok := g.Leading(); !ok || g.raft.BasicStatus().LeadTransferee != raft.None {
+	if _, ok := g.Leading(); !ok || g.resignTicks > 0 {
 		return
 	}
 	progress, voters := g.raft.Status().Progress, g.current.Voters()
@@ -103,7 +106,7 @@ func (g *Group) Resign(fit func(partmap.NodeID) bool) {
 	for _, id := range slices.Concat(voters[next:], voters[:next]) {
 		if p := progress[uint64(id)]; id != g.Self.Node && p.Match == g.last().Index && fit(id) {
 			g.raft.TransferLeader(uint64(id))
-			g.successor, g.resignedAt = id, g.Host.Now()
+			g.successor, g.resignedAt, g.resignTicks = id, g.Host.Now(), quorumTicks
 			g.Wake.Post()
 			return
 		}
@@ -168,12 +171,13 @@ func (g *Group) runElection(now host.Instant) host.Instant {
 	if g.raft.BasicStatus().RaftState == raft.StateLeader {
 		if now >= g.tickAt {
 			g.raft.Tick()
+			g.resignTicks = max(g.resignTicks-1, 0)
 			g.tickAt = now.Add((g.patience() + g.slowness(now)) / ticksPerTimeout)
 		}
 		g.leader, g.vacantAt, g.attempts = g.Self.Node, 0, 0
 		return min(g.tickAt, g.awaitSuccessor(now))
 	}
-	if g.Leader() != 0 {
+	if g.resignTicks = 0; g.Leader() != 0 {
 		if until := g.heardAt.Add(g.allowedSilence() + 2*g.slowness(now)); now < until && g.heardAt != 0 {
 			g.leader, g.vacantAt, g.attempts, g.outdone = g.Leader(), 0, 0, 0
 			return until

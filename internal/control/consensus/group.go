@@ -125,7 +125,7 @@ func (g *Group) restartRaft() {
 	g.raft, err = raft.NewRawNode(&raft.Config{
 		ID: uint64(g.Self.Node), Storage: storage{g.storage, g}, Applied: g.applied.Index,
 		// Only a leader is ticked, so ElectionTick is just how long it lasts without a majority.
-		HeartbeatTick: 1, ElectionTick: 2 * ticksPerTimeout, CheckQuorum: true, PreVote: true,
+		HeartbeatTick: 1, ElectionTick: quorumTicks, CheckQuorum: true, PreVote: true,
 		MaxInflightMsgs: 16, MaxSizePerMsg: 1 << 20, DisableProposalForwarding: true, StepDownOnRemoval: true,
 		Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})

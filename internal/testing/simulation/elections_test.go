@@ -81,3 +81,18 @@ func TestAStoppingControllerFailsItsFrozenSuccessorOver(t *testing.T) {
 		c.expect(c.await("the failover", 2*time.Second, func() bool { return c.latest.Node(successor.id).Down }))
 	})
 }
+
+// It keeps resigning, and Raft counts the time without a majority afresh at each attempt.
+func TestAControllerThatIsCutOffStepsDown(t *testing.T) {
+	underLoad(t, nodes(5), func(c *cluster, wait func(time.Duration)) {
+		controller := c.named(c.status(c.servers[0]).Controller)
+		defer controller.ail("cut off")()
+		defer c.world.HealAll()
+		for _, other := range c.others(controller) {
+			c.world.Cut(controller.Machine, other.Machine)
+		}
+		if wait(2 * time.Second); c.status(controller).Controller == controller.Name() {
+			c.violate("%s still takes itself for the controller", controller)
+		}
+	})
+}
