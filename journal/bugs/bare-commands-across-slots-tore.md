@@ -6,15 +6,20 @@
 
 **Cause.** By design, a gateway ran these commands, and `DEL`, `UNLINK`, `EXISTS` and `TOUCH`, as one request for each slot.
 
-**Fix.** They run as transactions across partitions, and [the reads log nothing](reads-across-partitions-filled-disks.md). Past a transaction's limits they run as before.
+**Tried, and undone.** de699991 ran them as transactions across partitions, whose [reads log nothing](reads-across-partitions-filled-disks.md). Transactions that share a partition run one at a time, so long pipelines still had to be split: 4,000 pairs of `INCR` and `MGET` took 5,098 round trips where 200 are allowed. A tester of that commit (a model) then found worse than the bug, with no fault:
 
-**Still open in a long pipeline.** Transactions that share a partition run one at a time. With no exception, 4,000 pipelined pairs of `INCR` and `MGET` took 5,098 round trips where 200 are allowed, which brings [repeated pipelines](slow-pipeline-is-repeated.md) back. So there they are still split (`TestKnownIssueABareCommandInALongPipelineIsNotAtomic`). Sending a run of them as one transaction might mend that, and was not tried.
+- go-redis on its defaults applied short pipelines of contended `DEL`s two or three times, with no error.
+- 37 of 249 `MGET`s of a cache that was being written got `UNAVAILABLE`. After two looks a read takes loans, so readers exclude each other.
+- Half of 50 clients' overlapping `MSET`s were refused, and fewer were served as clients were added.
+- Beside a node of v0.4.0, a `DEL` of five keys of 11 MB was refused, since that node makes values travel.
 
-**Test.** `TestRandomHistoriesOfTransactionsWithSweepsFlushesAndShortLives`, `TestABareCommandPastATransactionsLimitsStillRuns`. The checker holds them to `P10 whole` and `P10 serial`.
+**Left to try.** Loans that readers share, borrowing in a fixed order so that no attempt is dropped, and sending a pipeline's run of such commands as one transaction.
 
-**Cost.** One run of `valkey-benchmark` each, with three nodes, 1,024 partitions, a gateway and the load on four shared cores. The on-sale was not measured.
+**Case.** `e2e/known/leads/mget_sees_half_a_transaction.py`.
 
-| Commands a second | 50838410 | Now |
+**What it cost.** One run of `valkey-benchmark` each, with three nodes, 1,024 partitions, a gateway and the load on four shared cores. The on-sale was not measured.
+
+| Commands a second | 50838410 | de699991 |
 |---|--:|--:|
 | `MGET` of 3 random keys, 1 connection | 3,226 | 1,837 |
 | The same, 50 connections | 43,388 | 20,772 |

@@ -13,3 +13,5 @@
 **Cost.** At most one needless snapshot for each partition after a restore.
 
 **What remains.** A process that is stopped during the switch knows nothing of the restore, and nor does the original, which holds all of a name's state. So nothing can tell that run from one with no restore. `e2e/known/consumers/name_returns_to_the_original_unrewound.py` shows it.
+
+A tester of this fix (a model) found two more ways, which are open. A gateway makes a new consumer for `CHANGES.CONSUME` when the cluster changes, and the cursor names no cluster. A process that takes over another's partitions after the switch has no note of those. Rewinding them all would also rewind takeovers long after a plain restore.

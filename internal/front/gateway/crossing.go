@@ -77,7 +77,7 @@ func (c *client) crosses(st *step) bool {
 	case !t.Open() && st.badKeys != command.ErrTextCrossSlot || !c.mayCross():
 		return false
 	case !t.Open():
-		return !spec.Blocks() && spec.Name != "watch" && (!st.spreads() || !c.mustSpread(st))
+		return spreads[spec.Name] == nil && !spec.Blocks() && spec.Name != "watch"
 	case t.Spoiled() && spec.Name == "exec" || spec.Scope == command.Session && spec.Name != "exec" && spec.Name != "unwatch":
 		return false
 	}

@@ -14,32 +14,28 @@ const (
 	errReplyTooLong  = "ERR the reply would be larger than 64 MiB"
 )
 
-// A command such as MGET or DEL is a crossing like any other, if it can be. Otherwise it is spread: it runs as one request
-// for each slot. That is so at format level 3, in a node that forwards, and past these limits or that on partitions.
-const maxAtomicKeys, maxAtomicBytes = 16 << 10, 16 << 20
-
-// spreads reports whether a command's keys are in several slots, and it treats each by itself.
-func (st *step) spreads() bool { return st.badKeys == command.ErrTextCrossSlot && st.spec.Stride() > 0 }
-
-// mustSpread reports whether such a command cannot be a crossing.
-func (c *client) mustSpread(st *step) bool {
-	if len(st.args)-1 > maxAtomicKeys*st.spec.Stride() || len(st.text) > maxAtomicBytes || c.inLongPipeline(st) {
-		return true
-	}
-	_, why := c.spanOf(st)
-	return why != ""
+// spreads lists the commands whose keys may span slots. Each gives the merger for parts that have the keys at these places.
+var spreads = map[string]func(places [][]int, keys int) merger{
+	"mget":   func(places [][]int, keys int) merger { return &values{places: places, values: make([][]byte, keys)} },
+	"mset":   func([][]int, int) merger { return allOK{} },
+	"del":    newSum,
+	"unlink": newSum,
+	"exists": newSum,
+	"touch":  newSum,
 }
 
-// inLongPipeline is one more limit. Crossings that share a partition run one at a time, and some clients give a whole
-// pipeline one timeout and then send it again (order.go).
-func (c *client) inLongPipeline(st *step) bool {
-	return c.Socket.Buffered()-len(st.text) > leastBacklogBytes && c.worker.now.Sub(c.backlogSince) >= longPipelineTime
+// strideOf returns how many arguments each key has.
+func strideOf(spec *command.Spec) int {
+	if spec.Name == "mset" {
+		return 2
+	}
+	return 1
 }
 
 // fullQueueOf returns one whose window has no room for a part of a command across slots, and that part's weight.
 // Otherwise it returns nil and the weight of all. One turn admits them all, or some window might always be full.
 func (c *client) fullQueueOf(st *step) (_ *queue, total int) {
-	w, stride := c.worker, st.spec.Stride()
+	w, stride := c.worker, strideOf(st.spec)
 	admitted := w.turns.client == c && w.turns.left > 0 && w.turns.from != &w.turns.line
 	for i := 1; i+stride <= len(st.args); i += stride {
 		slot := resp.Slot(st.args[i])
@@ -54,13 +50,29 @@ func (c *client) fullQueueOf(st *step) (_ *queue, total int) {
 
 // spread runs a command as one request for each slot.
 func (c *client) spread(st *step) {
-	if (len(st.args)-1)%st.spec.Stride() != 0 {
+	stride := strideOf(st.spec)
+	if (len(st.args)-1)%stride != 0 {
 		c.out.Error(command.WrongArity(st.spec.Name))
 		return
 	}
-	pieces := command.Split(st.spec, st.args, resp.Slot)
+	var (
+		partOf   = map[int]int{} // by slot
+		commands [][][]byte
+		places   [][]int
+	)
+	keys := (len(st.args) - 1) / stride
+	for place := range keys {
+		words := st.args[1+place*stride:][:stride]
+		slot := resp.Slot(words[0])
+		i, known := partOf[slot]
+		if !known {
+			i, commands, places = len(commands), append(commands, [][]byte{st.args[0]}), append(places, nil)
+			partOf[slot] = i
+		}
+		commands[i], places[i] = append(commands[i], words...), append(places[i], place)
+	}
 	why := c.unreachable()
-	for _, args := range pieces.Commands {
+	for _, args := range commands {
 		if _, badKeys := st.spec.Slot(0, args); badKeys != "" {
 			why = badKeys
 		} else if !fits(args) {
@@ -71,11 +83,11 @@ func (c *client) spread(st *step) {
 		c.refuse(why)
 		return
 	}
-	g := c.newGather(st.spec.Write, maxPending, &joiner{Pieces: pieces, replies: make([][]byte, len(pieces.Commands))})
+	g := c.newGather(st.spec.Write, maxPending, spreads[st.spec.Name](places, keys))
 	if !st.spec.Write && c.reads == 0 && !c.sparesTrail() && c.paysForRead(false) {
 		g.whole.verb, g.whole.onlyReads = once.Write, true
 	}
-	for _, args := range pieces.Commands {
+	for _, args := range commands {
 		slot := resp.Slot(args[1])
 		r := g.addPart(c.account.queueFor(slot), args)
 		r.kind = kindOf(slot, st.spec.Write)
@@ -101,6 +113,8 @@ func (allOK) finish(w *resp.Writer)         { w.OK() }
 
 type sum struct{ total int64 }
 
+func newSum([][]int, int) merger { return new(sum) }
+
 func (s *sum) add(_ *gather, _ int, reply []byte) bool {
 	e, _, _ := resp.CutElement(reply)
 	n, _ := resp.ParseInt(e.Text)
@@ -110,24 +124,31 @@ func (s *sum) add(_ *gather, _ int, reply []byte) bool {
 
 func (s *sum) finish(w *resp.Writer) { w.Int(s.total) }
 
-// joiner merges the replies to a command's pieces.
-type joiner struct {
-	command.Pieces
-	replies [][]byte
+// values puts MGET's values back in the order of their keys.
+type values struct {
+	places  [][]int
+	values  [][]byte
 	tooLong bool
 }
 
-func (j *joiner) add(g *gather, part int, reply []byte) bool {
-	if j.tooLong = j.tooLong || !g.hold(len(reply)); !j.tooLong {
-		j.replies[part] = bytes.Clone(reply)
+func (v *values) add(g *gather, part int, reply []byte) bool {
+	if v.tooLong = v.tooLong || !g.hold(len(reply)); v.tooLong {
+		return false
 	}
-	return !j.tooLong
+	_, rest, _ := resp.CutElement(bytes.Clone(reply))
+	for _, place := range v.places[part] {
+		v.values[place], rest, _ = resp.CutReply(rest)
+	}
+	return true
 }
 
-func (j *joiner) finish(w *resp.Writer) {
-	if j.tooLong {
+func (v *values) finish(w *resp.Writer) {
+	if v.tooLong {
 		w.Error(errReplyTooLong)
-	} else {
-		j.Join(w, j.replies)
+		return
+	}
+	w.Array(len(v.values))
+	for _, value := range v.values {
+		w.Raw(value)
 	}
 }

@@ -103,7 +103,7 @@ func (c *client) destination(st *step) (q *queue, win *window, weight int) {
 		}
 	case !c.multi.Open() && c.crosses(st):
 		return c.crossingDestination(st, bytes, writes)
-	case !c.multi.Open() && st.spreads():
+	case !c.multi.Open() && st.badKeys == command.ErrTextCrossSlot && spreads[spec.Name] != nil:
 		if q, weight = c.fullQueueOf(st); q != nil {
 			win = q.windowFor(weight, false)
 		}

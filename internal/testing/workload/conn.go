@@ -111,21 +111,6 @@ func (c *conn) send(requests ...request) {
 	}
 }
 
-// isShort reports whether the rest of a pipeline is surely within 2 KiB.
-func isShort(calls []check.Event) bool {
-	const framingBytes, selectBytes = 12, 24
-	left := 2 << 10
-	for i := 0; i < len(calls) && left >= 0; i++ {
-		left -= selectBytes
-		for _, command := range calls[i].Commands {
-			for _, arg := range command {
-				left -= len(arg) + framingBytes
-			}
-		}
-	}
-	return left >= 0
-}
-
 // receive returns a call for each request sent. Idle says that the caller has let the replies wait.
 func (c *conn) receive(idle bool) []check.Event {
 	calls, selects := c.pending, c.selects
@@ -143,7 +128,6 @@ func (c *conn) receive(idle bool) []check.Event {
 		}
 		if call.Kind == check.KindCall {
 			call.Got, call.Idle = c.w.record.Now(), idle
-			call.Atomic = c.w.config.Crossings && !c.w.config.OlderGateways && isShort(calls[i+1:])
 			if c.w.config.Shared && call.Commands[0][0] == "CHANGES.READ" {
 				check.Condense(call.Reply, c.w.owns)
 			}

@@ -58,8 +58,6 @@ type Config struct {
 	GatewayTimeout time.Duration // as they were started with
 	// Crossings has those clients send transactions, scripts and commands across slots too.
 	Crossings bool
-	// OlderGateways says that some may be of v0.4.0, which runs a bare command across slots in parts.
-	OlderGateways bool
 	// Messages adds publishers and subscribers, on the nodes and at each gateway.
 	Messages bool
 
