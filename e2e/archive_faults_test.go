@@ -131,6 +131,11 @@ func TestARestoreOutlastsItsMoment(t *testing.T) {
 			if way == "interrupted" {
 				restore.kill()
 				r.cli(args...)
+				for name := range b.Objects() {
+					if strings.Contains(name, "pin-") {
+						t.Errorf("%s is left", name)
+					}
+				}
 			} else {
 				for name := range b.Objects() {
 					if first[name] != nil && strings.Contains(name, "partition-") {

@@ -49,7 +49,9 @@ func (w *moment) prepare(ctx context.Context, o *operator.Operator, dir string, 
 	if len(w.from) > 0 {
 		return w.bringForward(ctx, o, dir, atMs, parallel)
 	}
-	open := backup.OpenToRestore
+	open := func(ctx context.Context, dest string, at *backup.Moment, parallel int, p *backup.Progress) (*backup.Backup, error) {
+		return backup.OpenToRestore(ctx, dest, at, o.Client.Addrs(), parallel, p)
+	}
 	if w.dryRun {
 		open = backup.Open
 	}

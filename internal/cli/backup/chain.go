@@ -28,7 +28,7 @@ import (
 //	snapshots/N-ID/partition-P-RANDOM
 //	snapshots/N-ID/shares/…     those that are done
 //	snapshots/N-ID/manifest-…   all of them
-//	snapshots/pin-N-TIME-RANDOM   a restore that needs the objects from N on (pin.go)
+//	snapshots/pin-N-TIME-OWNER-RANDOM   a restore that needs the objects from N on (pin.go)
 //
 // No object is ever replaced, so the store needs no locks or conditional writes. Two writers can at worst fork the
 // chain, and each fork is then whole by itself. N counts down, so that the newest mark is listed first.

@@ -27,7 +27,8 @@ type Backup struct {
 	scratch   string // a folder for the overlays
 	unpin     func() // or nil
 	restoring bool   // a cluster has been made for it, and is not whole yet
-	unpinned  error  // why snapshots that the archive has since renewed could not be pinned
+	restored  bool
+	unpinned  error // why snapshots that the archive has since renewed could not be pinned
 }
 
 // state is what a partition has besides its snapshot's keys.
@@ -40,15 +41,15 @@ type state struct {
 // Open reads all that is needed to restore dest. That is a backup, or an archive as of a moment or else its newest
 // mark. Its error names an object that is damaged or missing.
 func Open(ctx context.Context, dest string, at *Moment, parallel int, progress *Progress) (*Backup, error) {
-	return open(ctx, dest, at, false, parallel, progress)
+	return open(ctx, dest, at, nil, parallel, progress)
 }
 
-// OpenToRestore is Open, and also keeps an archive's pruner from taking the moment away.
-func OpenToRestore(ctx context.Context, dest string, at *Moment, parallel int, progress *Progress) (*Backup, error) {
-	return open(ctx, dest, at, true, parallel, progress)
+// OpenToRestore is Open, and also keeps an archive's pruner from taking the moment away until some nodes have it.
+func OpenToRestore(ctx context.Context, dest string, at *Moment, nodes []string, parallel int, progress *Progress) (*Backup, error) {
+	return open(ctx, dest, at, nodes, parallel, progress)
 }
 
-func open(ctx context.Context, dest string, at *Moment, pin bool, parallel int, progress *Progress) (*Backup, error) {
+func open(ctx context.Context, dest string, at *Moment, nodes []string, parallel int, progress *Progress) (*Backup, error) {
 	store, err := objects.Open(dest)
 	if err != nil {
 		return nil, err
@@ -57,7 +58,7 @@ func open(ctx context.Context, dest string, at *Moment, pin bool, parallel int, 
 	b.snapshots, err = readManifest(ctx, store, manifestName)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		err = b.findMark(ctx, store, at, pin, parallel)
+		err = b.findMark(ctx, store, at, nodes, parallel)
 	case err == nil && at != nil:
 		err = errors.New("--at needs --from, the addresses of the cluster that has the history since the backup")
 	case err == nil:
@@ -81,7 +82,7 @@ func (b *Backup) Close() {
 	}
 }
 
-func (b *Backup) findMark(ctx context.Context, store objects.Store, at *Moment, pin bool, parallel int) error {
+func (b *Backup) findMark(ctx context.Context, store objects.Store, at *Moment, nodes []string, parallel int) error {
 	c, err := listChain(ctx, store)
 	if err != nil {
 		return err
@@ -102,8 +103,8 @@ func (b *Backup) findMark(ctx context.Context, store objects.Store, at *Moment, 
 	if err != nil {
 		return err
 	}
-	if pin {
-		if err := b.pin(ctx, store, l.From); err != nil && !c.isNewestSet(ctx, kept[0], l) {
+	if len(nodes) > 0 {
+		if err := b.pin(ctx, store, l, nodes); err != nil && !c.isNewestSet(ctx, kept[0], l) {
 			b.unpinned = err
 		}
 	}

@@ -3,8 +3,12 @@ package backup
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"fmt"
 	"io"
+	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"example.com/baton/internal/cli/objects"
@@ -22,13 +26,23 @@ const (
 	pinLife   = 24 * time.Hour
 )
 
-// pin keeps the objects from a number on.
-func (b *Backup) pin(ctx context.Context, store objects.Store, first int64) error {
-	name := fmt.Sprintf("%s%d-%d-%s", pinPrefix, first, max(b.LatestMs, time.Now().UnixMilli()), rand.Text())
+// pin keeps what a mark needs. The name also stands for this machine's restore of that mark to some nodes, so that the
+// run which finishes that finds the pins of the earlier ones.
+func (b *Backup) pin(ctx context.Context, store objects.Store, l *link, nodes []string) error {
+	machine, _ := os.Hostname() // without it, the nodes must do
+	owner := fmt.Sprintf("-%.8x-", sha256.Sum256(fmt.Append(nil, machine, l.Name, slices.Sorted(slices.Values(nodes)))))
+	name := fmt.Sprintf("%s%d-%d%s%s", pinPrefix, l.From, max(b.LatestMs, time.Now().UnixMilli()), owner, rand.Text())
 	if err := objects.Write(ctx, store, name, nil); err != nil {
 		return err
 	}
-	b.unpin = func() { _ = deleteAll(ctx, store, []string{name}) } // or else it expires
+	b.unpin = func() {
+		pins := []string{name}
+		if b.restored {
+			all, _ := listPrefix(ctx, store, pinPrefix)
+			pins = append(pins, slices.DeleteFunc(all, func(other string) bool { return other == name || !strings.Contains(other, owner) })...)
+		}
+		_ = deleteAll(ctx, store, pins) // or else they expire
+	}
 	return nil
 }
 

@@ -115,7 +115,7 @@ func Restore(ctx context.Context, c *client.Client, m *Backup, init admin.Init, 
 	if err := m.checkKept(ctx, a, final); err != nil {
 		return nil, err
 	}
-	m.restoring = false
+	m.restoring, m.restored = false, true
 	r, changed := &Restored{Status: final}, 0
 	for _, p := range all {
 		if loaded[p].Load() {
