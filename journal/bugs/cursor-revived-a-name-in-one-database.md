@@ -10,4 +10,4 @@
 
 **Test.** `TestACursorDoesNotReviveANameThatOneDatabaseHasForgotten`.
 
-**Cost.** A gateway of v0.4.0 refuses the longer cursor of a consumer of several databases, which then has to send cursor 0.
+**Cost.** The Go package of v0.4.0 refuses the longer generation. So did its gateway, as a tester of this fix (a model) showed. A cursor now has the further parts where that gateway sees an unknown member (`TestACursorShowsTheLastReleaseThreePartsOfAGeneration`).

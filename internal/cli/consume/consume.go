@@ -198,7 +198,7 @@ func (c *connection) Consume(call gateway.ConsumeCall, out *resp.Writer) {
 		out.Error(refusal("ERR", err))
 	default:
 		out.Array(2)
-		out.BulkString(fmt.Sprintf("%s.%s-%d", m.id, b.generation, b.number))
+		out.BulkString(formatCursor(m.id, b.generation, b.number))
 		out.Array(len(b.lines))
 		for _, line := range b.lines {
 			line.write(out, call.Flush)

@@ -60,13 +60,9 @@ var errSyntax = errors.New(command.ErrTextSyntax)
 func parse(args [][]byte) (r *request, err error) {
 	r = &request{block: defaultBlock, count: defaultCount, config: changes.Config{Name: string(args[1]), Addrs: []string{""}}}
 	if cursor := string(args[2]); cursor != "0" {
-		var number string
-		r.member, number, _ = strings.Cut(cursor, "-")
-		if r.number, err = strconv.ParseUint(number, 10, 64); err != nil || r.member == "" {
-			return nil, errors.New("ERR invalid cursor")
+		if r.member, r.config.Generation, r.number, err = parseCursor(cursor); err != nil {
+			return nil, err
 		}
-		member, generation, _ := strings.Cut(r.member, ".")
-		r.member, r.config.Generation = member, changes.Generation(generation)
 	}
 	for rest := args[3:]; len(rest) > 0 && err == nil; {
 		switch option := strings.ToUpper(string(rest[0])); {

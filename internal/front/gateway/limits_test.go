@@ -11,6 +11,7 @@ import (
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/node"
+	"example.com/baton/internal/testing/known"
 )
 
 func newWorldOf(t *testing.T, usersFile string) *world {
@@ -105,9 +106,16 @@ func TestASubscriberIsClosedWhenTheNodesBeginToWithholdItsMessages(t *testing.T)
 func TestACommandThatEveryNodeWouldRefuseIsRefusedWhole(t *testing.T) {
 	w, reloadNodes := newSplitWorld(t, "shop all pw")
 	reloadNodes(narrowShop)
-	w.dial().says("AUTH shop pw", "+OK", "MSET cart:1 a seat:1 b", "-NOPERM…", "EXISTS cart:1", ":0")
+	w.dial().says("AUTH shop pw", "+OK", "KEYS *", "*[]", "MSET cart:1 a seat:1 b", "-NOPERM…", "EXISTS cart:1", ":0")
 	reloadNodes("shop read pw")
 	w.dial().says("AUTH shop pw", "+OK", "SCRIPT FLUSH", "-NOPERM…")
+}
+
+func TestKnownIssueAUsersFirstCommandStartsBeforeTheNodesGrantsAreKnown(t *testing.T) {
+	w, reloadNodes := newSplitWorld(t, "shop all pw")
+	reloadNodes(narrowShop)
+	reply := w.dial().says("AUTH shop pw", "+OK").send("MSET cart:1 a seat:1 b").next()
+	known.Issue(t, !strings.HasPrefix(reply.Text, "NOPERM"), "it got %s", reply)
 }
 
 func TestAUserWhomTheNodesGrantNothingIsToldSo(t *testing.T) {
