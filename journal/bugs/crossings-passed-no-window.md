@@ -11,3 +11,17 @@
 **Test.** `TestASurgeOfCrossingsLeavesNoneInDoubt`. The tester's load now has 6,961 served, and none in doubt.
 
 **Cost.** A worker has about 256 under way for one home, where it had up to 512. One that could have committed in the last sixteenth of its timeout is refused.
+
+## The window refused large ones
+
+**Found by** an independent tester of this fix (a model).
+
+**How it showed.** 250 clients each counted one event and set a cart of 100 KB. Some 15% got `UNAVAILABLE Overloaded`, at a load that had been served whole.
+
+**Cause.** The window's limit of 256 lanes was written as 256 KiB, so three such transactions filled it.
+
+**Fix.** It counts its requests for the lanes' sake. Its bytes grow with what is answered, up to the 16 MiB of other heavy requests.
+
+**Test.** `TestLargeCrossingsOfOneHomeOverlap`.
+
+**Cost.** More bytes can be under way for one home.

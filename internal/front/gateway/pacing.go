@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// crossingWeight is the least that one has. A window then starts with 64, and grows to half of the lanes.
-	crossingWeight, mostCrossing = 1 << 10, crossingWeight * maxLanes / 2
+	// crossingWeight is the least that one has. A window then starts with 64.
+	crossingWeight = 1 << 10
+	// mostCrossings is how many a window holds, whatever they weigh, since each takes a lane.
+	mostCrossings = maxLanes / 2
 	// probeTime is how long one goes unanswered before its partitions are probed.
 	probeTime = 100 * time.Millisecond
 )

@@ -111,3 +111,24 @@ func TestStuckCrossingsOfManyRoutesLeaveLanesForTheHealthy(t *testing.T) {
 		w.pass(100 * ms)
 	}
 }
+
+// They want no lent key in common, so only their home's window could make them wait for each other's syncs.
+func TestLargeCrossingsOfOneHomeOverlap(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	for _, m := range w.machines {
+		m.Disk().SyncLatency = 20 * ms
+	}
+	var crowd []*conn
+	for range 200 {
+		crowd = append(crowd, w.dial())
+	}
+	cart := strings.Repeat("x", 60_000)
+	for range 2 {
+		for i, c := range crowd {
+			c.send(fmt.Sprint("MSET a 1 {b}", i, " ", cart))
+		}
+		for _, c := range crowd {
+			c.expect("+OK")
+		}
+	}
+}

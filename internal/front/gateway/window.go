@@ -57,6 +57,7 @@ func (w *worker) lately(l *line) int { return l.done.add(0, w.now, w.period()) }
 type window struct {
 	line
 	load    int
+	count   int          // of the requests
 	movedAt host.Instant // when one was last answered, or the first began
 	queue   *queue       // nil for a link's
 	opened  bool         // it is among its worker's
@@ -80,7 +81,10 @@ func (w *worker) hasRoomIn(win *window) bool {
 	case win.queue == nil:
 		least, most = leastHeavy, mostHeavy
 	case win.ofCrossings():
-		if most = mostCrossing; w.now < win.queue.lanes.strainedUntil {
+		if win.count >= mostCrossings {
+			return false
+		}
+		if most = mostHeavy; w.now < win.queue.lanes.strainedUntil {
 			least = leastStrained
 		}
 	case win.queue.link.flying >= busyLinkRequests:
@@ -104,6 +108,7 @@ func (win *window) add(r *request, weight int, now host.Instant) {
 		win.movedAt = now
 	}
 	r.window, r.weight, win.load = win, weight, win.load+weight
+	win.count++
 }
 
 // unload ends that. It accepts a request that counts against none.
@@ -112,6 +117,7 @@ func (w *worker) unload(r *request) {
 	if win == nil {
 		return
 	}
+	win.count--
 	if win.load, r.window = win.load-r.weight, nil; win.waiting > 0 && !win.opened {
 		win.opened, w.turns.opened = true, append(w.turns.opened, win)
 	}
