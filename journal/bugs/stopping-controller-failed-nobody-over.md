@@ -6,7 +6,7 @@
 
 **Fix.** It resigns only when it has nothing to propose. Any controller that resigns gives a successor two timeouts, then works on, and later asks the next voter.
 
-At first it asked the next at once. Each attempt puts off Raft's check for a majority, so a controller that was cut off never stepped down, as an existing test showed. It now waits for that check.
+At first it asked the next at once. Each attempt puts off Raft's check for a majority, so a controller that was cut off never stepped down, as an existing test showed. It now waits for that check. The simulator met this too (family `messages`, seed 278, at 65b8e4b3). Both other nodes moved to new addresses, and the controller resigned 2,183 times. As it still led, it refused them as "running at another address". That run settles with only this change added.
 
 **Tests.** `TestAStoppingControllerFailsItsFrozenSuccessorOver`, `TestAControllerThatIsCutOffStepsDown`.
 

@@ -219,7 +219,7 @@ func (c *client) doubtsOn(s *span) bool {
 	}
 	for _, p := range s.partitions {
 		for r := c.account.queues[p].head; r != nil; r = r.after {
-			if r.order == c.mailOrder {
+			if r.order == c.mailOrder && r.writes() {
 				return true
 			}
 		}

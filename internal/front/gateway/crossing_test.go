@@ -112,6 +112,23 @@ func TestACrossingDoesNotPassAWriteInDoubt(t *testing.T) {
 	c.says("MSETNX a 0 "+far+" 0", ":0")
 }
 
+func TestACrossingDoesNotWaitForAReadThatWasGivenUp(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	far := w.keyApartFrom("a")
+	c := w.dial().says(incrBoth("a", far), "*[:1 :1]")
+	c.says("DEL "+far, ":1")
+	for range 50 { // so that a read behind its next write is numbered
+		c.send("GET "+far, "DEL "+far).expect("_", ":0")
+	}
+	lender := w.active(far)
+	w.Slow(lender, w.front, 20*ms, 0)
+	c.send("INCR " + far)
+	w.pass(5 * ms)
+	w.CutOneWay(w.front, lender)
+	c.send("GET "+far).expect(":1", "-UNAVAILABLE…")
+	c.says(incrBoth("a", far), "*[:2 :2]")
+}
+
 func TestACrossingThatOnlyReadsIsNeverInDoubt(t *testing.T) {
 	w := newWorld(t, gateway.Config{})
 	far := w.keyApartFrom("a")

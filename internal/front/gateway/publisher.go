@@ -145,6 +145,7 @@ func (c *client) giveUp(r, empty *request) {
 		c.mailOrder = &pubsub.Order{}
 	}
 	empty.order, empty.place = c.mailOrder, c.mailOrder.Doubt()
+	empty.onlyReads = r.onlyReads && !r.mayPublish // a numbered read leaves nothing for a crossing to wait for
 	if r.crossing != nil {
 		r.crossing.leaveInDoubt(r, empty)
 	}
