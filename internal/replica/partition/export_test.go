@@ -7,6 +7,7 @@ import (
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/store"
 )
 
 // AskForLease returns a packet that asks for a lease and carries nothing else.
@@ -140,3 +141,10 @@ func (c *Copy) Value(key []byte) string {
 
 // HearMap gives the copy's node a map.
 func (c *Copy) HearMap(m *partmap.Map) { c.env.view.Store(m) }
+
+// WhileRewound runs f while the keys are at the saved point.
+func (c *Copy) WhileRewound(f func()) {
+	c.lock()
+	defer c.unlock()
+	c.withKeysAt(c.log.Saved, func(*store.Store) { f() })
+}

@@ -87,3 +87,13 @@ func TestAnActiveThatCannotSaveItsTailGivesSnapshotsWithoutIt(t *testing.T) {
 		want(k, "a read on the spare", spare.read().value, write.value)
 	}
 }
+
+func TestACommandThatMeetsALongRewindIsWoken(t *testing.T) {
+	k, a, _, _, _ := startLateEpoch(t, (*node).hangUp)
+	a.SetLongBytes(1)
+	woken := new(bell)
+	a.WhileRewound(func() {
+		want(k, "a read meanwhile", a.Begin(new(partition.Txn), 0, classOf(false), a.request(woken)).Outcome, partition.Wait)
+	})
+	want(k, "how often it is woken", woken.rung, 1)
+}

@@ -37,6 +37,7 @@ func (c *Copy) withKeysAt(at record.Index, look func(*store.Store)) {
 	if long {
 		c.lock()
 		c.regainKeys(background)
+		c.wakes, c.parked = append(c.wakes, c.parked...), nil // the commands that found the keys lent
 	}
 	if err != nil {
 		c.noteMisfit(last, err)
