@@ -190,6 +190,8 @@ func timeBetween(earlier, later []clockfile.Stopwatch) (best partition.Span, kno
 func (a *Agent) lastRunsClock(start time.Duration, from []partmap.NodeID, now host.Instant) time.Duration {
 	t := a.Times
 	byMachine, passed := offsetOf(t.ClockMs+a.sinceSaveMs(), now), offsetOf(t.ClockMs, a.Since)
+	// A pause between a reading and the save would pass for part of the stop. It has left the steady clock behind the wall clock.
+	pausedMs := max(t.WallMs+t.SkewMs-t.ClockMs, 0)
 	var votes []time.Duration
 	for _, id := range from {
 		if id == a.self.Node {
@@ -197,7 +199,7 @@ func (a *Agent) lastRunsClock(start time.Duration, from []partmap.NodeID, now ho
 		}
 		p := a.peers[id]
 		if s, known := timeBetween(t.Stopwatches, p.stopwatches); known {
-			votes = append(votes, min(max(byMachine, offsetOf(t.ClockMs+s.FromMs, p.lastAt)), offsetOf(t.ClockMs+s.ToMs, p.lastAt)+p.lastTrip))
+			votes = append(votes, min(max(byMachine, offsetOf(t.ClockMs+s.FromMs-pausedMs, p.lastAt)), offsetOf(t.ClockMs+s.ToMs, p.lastAt)+p.lastTrip))
 		}
 	}
 	if len(votes) == 0 {

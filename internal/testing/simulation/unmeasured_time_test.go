@@ -79,3 +79,23 @@ func TestKnownIssueClocksSetForwardWhileAllMachinesAreOffShortenLives(t *testing
 		known.Issue(t, lost > 250*ms, "%v was taken off a key's life", lost)
 	})
 }
+
+func TestARestartSoonAfterAPauseThatStoppedTheClockShortensNoLife(t *testing.T) {
+	underSeeds(t, "one copy", 8, func(t *testing.T, r *run) {
+		err := driftAlone(r, 1, 1, func(c *cluster, s *server) {
+			const pause = 700 * ms // which a key gains, since no other copy can take over
+			lost := pause + c.lifeLostIn(func() {
+				c.stopClocksFor(pause, s)
+				s.end(true)
+				c.heal()
+				c.expect(c.settle())
+			})
+			if lost > 20*ms {
+				c.violate("a key's life is %v shorter", lost)
+			}
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	})
+}
