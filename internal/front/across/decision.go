@@ -23,6 +23,8 @@ type decision struct {
 	hasChanged bool
 	// mustAsk says that the job has been undone, since it adds more than the attempt has asked for (room.go).
 	mustAsk bool
+	// outdated says that a lender's trial is.
+	outdated bool
 }
 
 // withReplies returns the plan's steps, with the replies of those that the lenders have tried.
@@ -58,6 +60,8 @@ func (d *decision) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 	o := desk.Obstacle(d.home.locked(), d.Request.Now)
 	switch {
 	case d.mustAsk:
+	case a != nil && a.confirmations != nil: // which are for the moment of a run that has been undone
+		d.looksLeft--
 	case d.veto != nil && d.veto.ruling == bulky && !o.Exists() && d.outweighs(t.Tx):
 		d.req.Final = true
 	case d.veto != nil:
@@ -69,7 +73,9 @@ func (d *decision) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 	case o.Exists():
 		return d.await(t, desk, o), false
 	case a == nil || d.dateLoans(t.Tx.Now()):
-		d.hasChanged = !unchanged(t, d.home.watches)
+		if d.hasChanged = !unchanged(t, d.home.watches); a != nil && a.looks && d.Op.Slow {
+			a.longRun, d.whileBusy = t, d.askToConfirm
+		}
 		return v, true
 	}
 	d.again = true
@@ -77,17 +83,22 @@ func (d *decision) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 	return v, false
 }
 
-// dateLoans compares the lenders' times with the commit's, and reports whether what they have tried still holds.
+// dateLoans compares the lenders' times with the commit's, and reports whether what they have tried still holds. If not,
+// another trial could fail on other keys, and so on for ever. So all that are near to that will travel instead.
 func (d *decision) dateLoans(nowMs int64) (hold bool) {
+	const nearDelays = 8
 	a := d.attempt
+	var near []string
 	for i := range a.loans {
 		b := &a.loans[i]
 		b.aheadMs = a.aheadMs(b, nowMs-d.Request.Now.Sub(b.cameAt).Milliseconds())
-		if trial := b.trial(nowMs); trial.Outdated() {
-			return false
-		}
+		trial := b.trial(nowMs)
+		d.outdated, near = d.outdated || trial.Unsettled(1) != nil, append(near, trial.Unsettled(nearDelays)...)
 	}
-	return true
+	if d.outdated {
+		d.unsettled = append(d.unsettled, near...)
+	}
+	return !d.outdated
 }
 
 // outweighs reports whether more would have to travel if the bulky lender were the home.

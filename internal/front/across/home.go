@@ -36,11 +36,12 @@ type transaction struct {
 	// These are what earlier attempts have taught.
 	patience  time.Duration
 	rest      rest
-	first     *share // the lender to ask before the others, if any
-	yielded   bool   // to a loan of one of the home's own keys
-	needs     int    // the memory for what it borrows
-	looksLeft int    // before a read borrows its keys
-	mustRun   bool   // its number is the next, whatever a first look says
+	first     *share   // the lender to ask before the others, if any
+	yielded   bool     // to a loan of one of the home's own keys
+	needs     int      // the memory for what it borrows
+	looksLeft int      // before a read borrows its keys
+	mustRun   bool     // its number is the next, whatever a first look says
+	unsettled []string // keys whose trials a commit would come too late for
 
 	commit record.Index // or 0 if that is not known
 }
@@ -52,9 +53,12 @@ type attempt struct {
 	loans   []borrowing // one for each lender
 	bytes   int         // that they have sent
 	ended   bool
-	// looks says that it takes no loans, and confirming that it has come to its last step (reads.go).
-	looks, confirming bool
-	due               host.Instant // when to give its loans back, if it has any and still lacks others
+	due     host.Instant // when to give its loans back, if it has any and still lacks others
+
+	// looks says that it takes no loans (reads.go).
+	looks         bool
+	confirmations []borrowing    // once they have been asked for
+	longRun       *partition.Txn // of its job, if that is on another thread
 }
 
 type borrowing struct {
@@ -74,18 +78,23 @@ func (o *Office) Run(req *Request) {
 	t := &transaction{runner: r, req: req, patience: firstPatience}
 	t.age = uint64(o.env.ClockUs(r.began))<<8 | r.Host.Random()&0xff
 	r.place.Age, r.mayGoBack, r.running = t.age, true, req.Running
-	if req.Job.Failure == "" {
-		if failure := t.divide(req, o.partitionOf); failure != "" {
-			req.Job.Fail(failure)
+	if t.makePlan(); t.reads() {
+		t.looksLeft = maxLooks
+	}
+	r.start(t.open)
+}
+
+func (t *transaction) makePlan() {
+	if j := &t.req.Job; j.Failure == "" {
+		if failure := t.divide(t.req, t.office.partitionOf, t.unsettled); failure != "" {
+			j.Fail(failure)
 		}
 	}
 	if t.reads() {
-		t.looksLeft = maxLooks
 		for _, s := range t.lenders {
 			s.class = admit.Change // so that its loans leave the room that is kept for deletes
 		}
 	}
-	r.start(t.open)
 }
 
 // open begins an attempt, unless the job needs none to get its answer.
@@ -144,13 +153,17 @@ func (t *transaction) borrow() (done bool) {
 			return t.tryAgain(b.share)
 		case b.ruling == lent:
 			granted++
+		case b.ruling == refused && t.unsettled != nil:
+			return t.planAgain(nil)
 		case b.ruling != unanswered:
 			return t.decide(&decision{transaction: t, veto: &b.grant})
 		default:
 			late = b.share
 		}
 	}
-	if err := t.checkSize(); err != nil {
+	if err := t.checkSize(); err != nil && t.unsettled != nil {
+		return t.planAgain(nil)
+	} else if err != nil {
 		return t.decide(&decision{transaction: t, veto: &grant{ruling: refused, text: []byte(err.Error())}})
 	}
 	if a.bytes > exec.SmallBytes && !t.Working.Try(a.bytes) {
@@ -236,6 +249,9 @@ func (t *transaction) send(b *borrowing, message []byte) {
 				b.wants, b.reservesNothing, b.class = 0, true, admit.Grow
 			}
 		}
+		if a.longRun != nil && b.ruling != lent {
+			a.longRun.Cancel()
+		}
 		b.cameAt = t.office.env.Host.Now()
 		if a.bytes += len(b.text) + len(b.changes) + len(b.values); a.ended {
 			t.office.giveBack(a, b)
@@ -248,7 +264,7 @@ func (t *transaction) send(b *borrowing, message []byte) {
 // giveBack ends a loan of an attempt that will never commit. If the message is lost, the lender will ask.
 func (o *Office) giveBack(a *attempt, b *borrowing) {
 	switch {
-	case b.ruling != lent || a.confirming:
+	case b.ruling != lent || a.confirmations != nil:
 	case a.looks:
 		o.call(b.partition, encodeConfirmation(a.Attempt), func(once.Status, []byte) {})
 	default:
@@ -295,6 +311,13 @@ func (t *transaction) tryAgain(first *share) (done bool) {
 	return true
 }
 
+// planAgain is tryAgain with other keys travelling. Those that need not must never be why it is refused.
+func (t *transaction) planAgain(unsettled []string) (done bool) {
+	t.unsettled = unsettled
+	t.makePlan()
+	return t.tryAgain(nil)
+}
+
 func (t *transaction) decide(d *decision) (done bool) {
 	j := t.req.Job
 	j.Part, j.Declared, t.Status = d, t.declared, once.Done
@@ -304,10 +327,14 @@ func (t *transaction) decide(d *decision) (done bool) {
 	}
 	t.perform(&j, due, func() bool {
 		switch {
+		case d.outdated:
+			return t.planAgain(t.unsettled)
 		case d.again:
 			return t.tryAgain(nil)
 		case t.attempt != nil && t.attempt.looks && d.veto == nil && t.verdict.Outcome == partition.Go:
-			return t.confirm()
+			t.askToConfirm()
+			t.then(t.awaitConfirmations)
+			return true
 		}
 		return t.finish()
 	})

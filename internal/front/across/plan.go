@@ -55,9 +55,9 @@ func slotsOf(keys [][]byte) []int {
 	return slots
 }
 
-// divide fills the plan, or returns the error that is the transaction's reply.
-func (p *plan) divide(req *Request, partitionOf func(slot int) record.PartitionID) (failure string) {
-	p.home.partition = req.Copy.ID()
+// divide fills the plan, or returns the error that is the transaction's reply. The commands on some keys are not to be tried.
+func (p *plan) divide(req *Request, partitionOf func(slot int) record.PartitionID, untried []string) (failure string) {
+	*p = plan{home: share{partition: req.Copy.ID()}}
 	owners := map[string]*share{}
 	for _, st := range req.Job.Steps {
 		for key := range keysOf(st) {
@@ -90,7 +90,7 @@ func (p *plan) divide(req *Request, partitionOf func(slot int) record.PartitionI
 		p.steps, s.standsIn, s.tried, s.class = req.Job.Steps, true, removal, admit.Change
 		return ""
 	}
-	p.assign(req.Job.Steps, owners)
+	p.assign(req.Job.Steps, owners, untried)
 	return ""
 }
 
@@ -122,8 +122,8 @@ func spans(st exec.Step, shares map[string]*share) bool {
 }
 
 // assign decides where each step runs. It is given each key's own share, and leaves the one in which its commands run.
-func (p *plan) assign(steps []exec.Step, sites map[string]*share) {
-	for _, key := range neededAtHome(steps, sites) {
+func (p *plan) assign(steps []exec.Step, sites map[string]*share, untried []string) {
+	for _, key := range neededAtHome(steps, sites, untried) {
 		s := sites[string(key)]
 		s.travelling, sites[string(key)] = append(s.travelling, key), &p.home
 	}
@@ -136,9 +136,9 @@ func (p *plan) assign(steps []exec.Step, sites map[string]*share) {
 	}
 }
 
-// neededAtHome returns, once each, the keys of the scripts and of the commands that join several partitions' values. A
-// command that joins one of those with another key brings that too.
-func neededAtHome(steps []exec.Step, owners map[string]*share) (keys [][]byte) {
+// neededAtHome returns, once each, the untried keys, and those of the scripts and of the commands that join several
+// partitions' values. A command that joins one of those with another key brings that too.
+func neededAtHome(steps []exec.Step, owners map[string]*share, untried []string) (keys [][]byte) {
 	var atHome []int
 	others, needed := map[string][]int{}, map[string]bool{}
 	for i, st := range steps {
@@ -146,11 +146,14 @@ func neededAtHome(steps []exec.Step, owners map[string]*share) (keys [][]byte) {
 		case splits(st):
 		case st.Spec.Scope == command.Script || spans(st, owners):
 			atHome = append(atHome, i)
-		case !st.Spec.OneKey():
+		case !st.Spec.OneKey() || untried != nil:
 			for key := range keysOf(st) {
 				others[string(key)] = append(others[string(key)], i)
 			}
 		}
+	}
+	for _, key := range untried {
+		atHome = append(atHome, others[key]...)
 	}
 	for seen := make([]bool, len(steps)); len(atHome) > 0; atHome = atHome[1:] {
 		if seen[atHome[0]] {

@@ -6,8 +6,9 @@ package across
 //  2. The home runs the job, as a read.
 //  3. Confirm. Each lender lets any loans of the keys end, and says whether they have changed or fallen due.
 //
-// If none has, then all had those values when the home ran the job. Keys that keep changing are borrowed in the end, and
-// given back unchanged. The home still logs nothing.
+// If none has, then all had those values when the home began the job. Its own keys stand still from then on, so step 3
+// does not wait for a long job to end. Keys that keep changing are borrowed in the end, and given back unchanged. The
+// home still logs nothing.
 
 import (
 	"example.com/baton/internal/front/command"
@@ -125,22 +126,23 @@ func (o *Office) confirm(name lookName, answer Answerer) {
 // reads reports whether the transaction is such.
 func (t *transaction) reads() bool { return t.req.Job.Numbered == nil }
 
-// confirm is step 3 at the home.
-func (t *transaction) confirm() (done bool) {
+// askToConfirm begins step 3 at the home, unless that has begun.
+func (t *transaction) askToConfirm() {
 	a := t.attempt
-	a.confirming = true
-	for i := range a.loans {
-		a.loans[i].grant = grant{}
-		t.send(&a.loans[i], encodeConfirmation(a.Attempt))
+	if a.confirmations != nil {
+		return
 	}
-	t.then(t.awaitConfirmations)
-	return true
+	a.confirmations = make([]borrowing, len(a.loans))
+	for i := range a.loans {
+		a.confirmations[i].share = a.loans[i].share
+		t.send(&a.confirmations[i], encodeConfirmation(a.Attempt))
+	}
 }
 
 func (t *transaction) awaitConfirmations() (done bool) {
 	var busy []*share
-	for i := range t.attempt.loans {
-		switch b := &t.attempt.loans[i]; {
+	for i := range t.attempt.confirmations {
+		switch b := &t.attempt.confirmations[i]; {
 		case b.backFor != "" || b.failed:
 			return t.lose(b)
 		case b.ruling == unanswered:

@@ -38,6 +38,8 @@ type runner struct {
 	verdict partition.Verdict
 	// due is when to give it up even if it only waits for a thread or for memory.
 	due host.Instant
+	// whileBusy, if set, is called once the job has gone to another thread.
+	whileBusy func()
 }
 
 func (o *Office) newRunner() (r *runner) {
@@ -120,7 +122,10 @@ func (r *runner) Retry(j *exec.Job) (done bool) {
 	if r.verdict = (partition.Verdict{Outcome: partition.Down}); !r.Env.Shut.Load() {
 		r.verdict = r.Attempt(j, r.copy)
 	}
-	if r.Busy && r.running != nil {
+	if r.Busy && r.whileBusy != nil {
+		r.whileBusy()
+	}
+	if r.whileBusy = nil; r.Busy && r.running != nil {
 		r.reporter().RunBy(r.Request.Now.Add(once.HoldUpTime))
 	}
 	if k, isReturn := j.Part.(*taking); isReturn && r.verdict.LentAt != 0 {

@@ -15,8 +15,8 @@ import (
 // Lifetimes is the deadlines, of keys or their fields, that were counted from a Tx's time.
 type Lifetimes struct {
 	byKey map[string]map[int64]bool
-	// slackMs, unless it is 0, is how much later they would have to be for a GT or LT to be judged otherwise.
-	slackMs int64
+	// slackMs is how much later a key's would have to be for a GT or LT to be judged otherwise, or 0.
+	slackMs map[string]int64
 }
 
 func (l *Lifetimes) add(key []byte, deadline int64) {
@@ -24,7 +24,7 @@ func (l *Lifetimes) add(key []byte, deadline int64) {
 		return
 	}
 	if l.byKey == nil {
-		l.byKey = map[string]map[int64]bool{}
+		l.byKey, l.slackMs = map[string]map[int64]bool{}, map[string]int64{}
 	}
 	if l.byKey[string(key)] == nil {
 		l.byKey[string(key)] = map[int64]bool{}
@@ -38,8 +38,8 @@ func (l *Lifetimes) compare(key []byte, a, b int64) {
 		return
 	}
 	moves, first, last := l.byKey[string(key)], min(a, b), max(a, b)
-	if moves[first] && !moves[last] && (l.slackMs == 0 || last-first < l.slackMs) {
-		l.slackMs = last - first
+	if slack := l.slackMs[string(key)]; moves[first] && !moves[last] && (slack == 0 || last-first < slack) {
+		l.slackMs[string(key)] = last - first
 	}
 }
 
@@ -59,23 +59,27 @@ func (l *Lifetimes) carry(tx *store.Tx, from, to []byte) {
 	}
 }
 
-// Append writes the slack, and then | key | count | deadline ... | for each key.
+// Append writes | key | count | deadline ... | slack | for each key.
 func (l *Lifetimes) Append(b []byte) []byte {
-	b = record.AppendNumbers(b, uint64(l.slackMs))
 	for _, key := range slices.Sorted(maps.Keys(l.byKey)) {
 		b = record.AppendNumbers(record.AppendElement(b, []byte(key)), uint64(len(l.byKey[key])))
 		for _, deadline := range slices.Sorted(maps.Keys(l.byKey[key])) {
 			b = record.AppendNumbers(b, uint64(deadline))
 		}
+		b = record.AppendNumbers(b, uint64(l.slackMs[key]))
 	}
 	return b
 }
 
 // Read takes all that is left of f.
 func (l *Lifetimes) Read(f *record.Fields) {
-	for l.slackMs = int64(f.Number()); len(f.Rest) > 0 && f.Err == nil; {
-		for key, n := f.Element(), f.Number(); n > 0 && f.Err == nil; n-- {
+	for len(f.Rest) > 0 && f.Err == nil {
+		key := f.Element()
+		for n := f.Number(); n > 0 && f.Err == nil; n-- {
 			l.add(key, int64(f.Number()))
+		}
+		if slack := int64(f.Number()); slack != 0 && l.slackMs != nil {
+			l.slackMs[string(key)] = slack
 		}
 	}
 }
@@ -86,8 +90,16 @@ type Trial struct {
 	Lifetimes
 }
 
-// Outdated reports whether a command might do something else by now, and so must be tried again.
-func (t *Trial) Outdated() bool { return t.slackMs != 0 && t.EffectMs-t.TriedMs >= t.slackMs }
+// Unsettled returns the keys whose commands might do something else after so many times the trial's delay.
+func (t *Trial) Unsettled(delays int64) (keys []string) {
+	for key, slack := range t.slackMs {
+		if slack <= delays*(t.EffectMs-t.TriedMs) {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	return keys
+}
 
 func (t *Trial) deadline(key []byte, tried int64) int64 {
 	if t.byKey[string(key)][tried] {

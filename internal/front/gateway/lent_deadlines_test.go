@@ -2,6 +2,8 @@ package gateway_test
 
 import (
 	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -67,4 +69,26 @@ func TestLifetimesDoNotCountAgainstWhatMayTravel(t *testing.T) {
 		w.c.says(fmt.Sprint("EXPIRE ", []string{"{b}", "{c}"}[i%2], strings.Repeat("k", 30_000), i, " 100"), "+QUEUED")
 	}
 	w.c.says("EXEC", "*[:1 …")
+}
+
+func TestConditionsThatNoTrialCanSettleAreJudgedAtTheHome(t *testing.T) {
+	const keys = 1500
+	w := newLoanWorld(t)
+	var sets, extensions []string
+	for i := range keys { // so that an old deadline lies between any trial and its commit
+		sets = append(sets, fmt.Sprint("SET ", w.beside("s"), i, " 1 PX ", 60_000+10*i))
+		extensions = append(extensions, fmt.Sprint("EXPIRE ", w.beside("s"), i, " 60 GT"), fmt.Sprint("PTTL ", w.beside("s"), i))
+	}
+	w.c.sendAll(sets).lastOf(keys)
+	w.Slow(w.lender, w.home, 15*ms, 0)
+	w.c.says("MULTI", "+OK", "INCR a", "+QUEUED").sendAll(extensions).lastOf(2 * keys)
+	reply := w.c.send("EXEC").next()
+	if len(reply.Parts) != 1+2*keys {
+		t.Fatalf("it got %.100s", reply)
+	}
+	for pair := range slices.Chunk(reply.Parts[1:], 2) {
+		if left := must(strconv.Atoi(pair[1].Text)); left < 60_000 || pair[0].Text == "1" && left != 60_000 {
+			t.Fatalf("EXPIRE gave %s and left %d ms", pair[0], left)
+		}
+	}
 }

@@ -35,3 +35,27 @@ func TestALoanEndsThoughItsLendersJournalIsFull(t *testing.T) {
 	w.pass(5 * time.Second)
 	w.dialFrom(w.clients, w.lender.Name()+":7000").says("GET {a}0", "_")
 }
+
+// keepSending has a new connection send a command again and again, with a pause after each reply.
+func (w *world) keepSending(command string, pause time.Duration) {
+	c := w.dial()
+	w.clients.Go(func() {
+		for {
+			if reply, err := c.send(command).receive(); err != nil || reply.Kind == '-' {
+				w.t.Errorf("%s got %s and %v", command, reply, err)
+				return
+			}
+			w.clients.Sleep(pause)
+		}
+	})
+}
+
+func TestASlowReadOfKeysThatChangeRunsOnce(t *testing.T) {
+	w := newLoanWorld(t)
+	w.c.says("SADD {a}set x y", ":2")
+	w.keepSending("INCR "+w.far, 100*ms)
+	w.dawdleEach = 10 * ms
+	w.takesAtMost(1500*ms, func() {
+		w.c.says("EVAL_RO for~i=1,1e5~do~end~for~i=1,100~do~redis.call('SRANDMEMBER',KEYS[1])~end~return~1 2 {a}set "+w.far, ":1")
+	})
+}

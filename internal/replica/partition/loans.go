@@ -201,6 +201,9 @@ func (ls Loans) MakeWayFor(a record.Attempt, loan record.Index) {
 	}
 }
 
+// Cancel stops the script of a detached Txn, which must not be reused. Any thread may call it.
+func (t *Txn) Cancel() { t.cancelled.Store(true) }
+
 // Active is a copy that leads, and is locked.
 type Active struct {
 	*ledger.Desk
