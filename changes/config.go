@@ -78,6 +78,8 @@ type Config struct {
 	// Generation, if set, is from an earlier Consumer whose work this one goes on with. If the name has been forgotten
 	// since, Follow returns a ForgottenError and does not create it again.
 	Generation Generation
+	// LastCluster, if set, is also from that Consumer. If the cluster has been exchanged since, the name is rewound.
+	LastCluster string
 	// Seat, if set, is from an earlier Consumer's HandOver, and gives this one that one's share. Use each only once.
 	Seat Seat
 	// InMemory is for a named consumer whose state lives and dies with each process. Every partition that a process

@@ -174,12 +174,14 @@ func (r *router) refuse(wrong *client.WrongClusterError) {
 
 // leaveCluster closes every connection, since a node that only seemed dead might yet speak on one.
 func (r *router) leaveCluster() {
-	r.clustersLeft++
 	for _, l := range r.links {
 		r.lose(l, errRestored)
 	}
 	for len(r.feeds.open) > 0 {
 		r.feeds.drop(r.feeds.open[0])
+	}
+	if r.leftCluster != nil {
+		r.leftCluster()
 	}
 }
 

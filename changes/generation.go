@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -15,8 +14,13 @@ import (
 // anyGeneration is shown by a process that has not been told its own. It is refused only while the name is missing.
 const anyGeneration = math.MaxInt64
 
-// witnesses is how many partitions of each database a Generation names. Any one of them can say whether it has ended there.
+// witnesses is how many parts a Generation has at most, since v0.4.0 refuses more. A part is a partition and its token,
+// and any one partition can say whether the generation has ended in its database.
 const witnesses = 3
+
+// folded plus a databaseSet takes a partition's place in a part that stands for several databases other than 0. It has
+// the highest of their tokens, which go by the cluster's steady clock. v0.4.0 passes over it.
+const folded = 1 << 20
 
 // A Generation stands for one life of a name, from its creation until it is forgotten. It has only digits, lower-case
 // letters, dots and colons.
@@ -28,12 +32,21 @@ func (c *Consumer) Generation() Generation {
 	c.r.mu.Lock()
 	defer c.r.mu.Unlock()
 	var parts []string
-	var named [client.Databases]int
+	add := func(p int, number uint64) { parts = append(parts, strconv.Itoa(p)+":"+strconv.FormatUint(number, 36)) }
+	var rest databaseSet
+	var highest uint64
 	for p := range c.streams {
-		if number, database := c.generations[p], c.r.routes.Database(p); number != 0 && named[database] < witnesses {
-			named[database]++
-			parts = append(parts, strconv.Itoa(p)+":"+strconv.FormatUint(number, 36))
+		switch number, database := c.generations[p], c.r.routes.Database(p); {
+		case number == 0:
+		case database != 0 && len(parts) >= witnesses-1:
+			rest, highest = rest|1<<database, max(highest, number)
+		case len(parts) < witnesses:
+			add(p, number)
 		}
+	}
+	if rest != 0 {
+		parts = parts[:witnesses-1]
+		add(folded+int(rest), highest)
 	}
 	return Generation(strings.Join(parts, "."))
 }
@@ -44,7 +57,7 @@ func (g Generation) numbers() (map[int]uint64, error) {
 	if g == "" {
 		return numbers, nil
 	}
-	for _, part := range strings.SplitN(string(g), ".", witnesses*client.Databases) {
+	for _, part := range strings.SplitN(string(g), ".", witnesses) {
 		partition, digits, _ := strings.Cut(part, ":")
 		p, badPartition := strconv.Atoi(partition)
 		number, badNumber := strconv.ParseUint(digits, 36, 63)
@@ -63,11 +76,13 @@ func (c *Consumer) checkGeneration(ctx context.Context, chosen []int) error {
 		return err
 	}
 	var waiting [client.Databases]bool
-	for p, number := range numbers {
-		if slices.Contains(chosen, p) {
-			database := c.r.routes.Database(p)
-			waiting[database] = true
-			c.r.submit(c.bind(p, func(string) { waiting[database] = false }, "GENERATION", decimal(number)))
+	for _, p := range chosen {
+		database := c.r.routes.Database(p)
+		for part, number := range numbers {
+			if part == p || part > folded && databaseSet(part-folded).has(database) {
+				waiting[database] = true
+				c.r.submit(c.bind(p, func(string) { waiting[database] = false }, "GENERATION", decimal(number)))
+			}
 		}
 	}
 	err = c.r.await(ctx, func() bool { return waiting == [client.Databases]bool{} })

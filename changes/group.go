@@ -70,8 +70,10 @@ type group struct {
 
 	starved map[int]bool // the partitions that it lost before it could commit anything, and has not committed since
 	claimed map[int]bool // those that it has ever owned
-	foreign map[int]bool // those that it owned in a cluster that it has left, and has not claimed since
 	shared  bool         // a list has had another process
+
+	rewinding map[int]*request // by partition: see rewindAll
+	foreign   map[int]bool     // the partitions that refused that, and that this process has not claimed since
 }
 
 // noteClaim reports whether a partition can have had no earlier owner since this process joined.
@@ -229,6 +231,7 @@ const (
 func (g *group) assign(partition int, role role) {
 	s := g.c.streams[partition]
 	switch {
+	case g.rewinding[partition] != nil:
 	case s == nil && role != outsider:
 		s = &stream{c: g.c, partition: partition}
 		if g.c.streams[partition] = s; role == owner && g.mayClaim(s) {

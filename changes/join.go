@@ -14,7 +14,7 @@ import (
 //
 // With Now that fixes each partition's start, since the others' shares may be claimed much later.
 func (c *Consumer) join(ctx context.Context) error {
-	cfg, chosen := &c.r.cfg, c.r.chosen()
+	cfg, chosen, began := &c.r.cfg, c.r.chosen(), c.r.pin.Identity().Cluster
 	c.generations = map[int]uint64{}
 	if err := c.checkGeneration(ctx, chosen); err != nil {
 		return err
@@ -33,7 +33,14 @@ func (c *Consumer) join(ctx context.Context) error {
 		}
 	}
 	seat := cmp.Or(cfg.Seat, Seat(rand.Text()))
-	c.group = &group{c: c, seat: seat, self: string(seat) + cfg.databases().suffix(), starved: map[int]bool{}, claimed: map[int]bool{}, foreign: map[int]bool{}}
+	c.group = &group{
+		c: c, seat: seat, self: string(seat) + cfg.databases().suffix(),
+		starved: map[int]bool{}, claimed: map[int]bool{}, rewinding: map[int]*request{}, foreign: map[int]bool{},
+	}
+	c.r.leftCluster = c.group.rewindAll
+	if now := c.r.pin.Identity().Cluster; began != now || cmp.Or(cfg.LastCluster, now) != now {
+		c.group.rewindAll()
+	}
 	c.group.tend()
 	c.r.every(tick, c.group.tend)
 	return nil

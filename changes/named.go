@@ -23,22 +23,30 @@ func (s *stream) claim() {
 	c := s.c
 	spare := s.spared == "" || c.group.isLive(s.spared)
 	s.standby, s.spared = false, ""
-	generation, bound := c.generations[s.partition]
-	if !bound {
+	if _, bound := c.generations[s.partition]; !bound {
 		s.submit(c.ask(s.partition, func(string) { s.claim() }))
 		return
 	}
 	command := func() []string {
-		args := []string{"CHANGES.CLAIM", strconv.Itoa(s.partition), c.r.cfg.Name}
-		if c.r.atLevel4() {
-			args = append(args, "GENERATION", decimal(cmp.Or(generation, anyGeneration)))
-		}
+		args := c.claimCommand(s.partition)
 		if c.r.atLevel4() && spare && !c.r.cfg.InMemory {
 			args = append(args, "SPARE")
 		}
 		return args
 	}
 	s.submit(&request{command: command, answered: s.claimAnswered})
+}
+
+func (c *Consumer) claimCommand(partition int) []string {
+	args := []string{"CHANGES.CLAIM", strconv.Itoa(partition), c.r.cfg.Name}
+	if c.r.atLevel4() {
+		args = append(args, "GENERATION", decimal(cmp.Or(c.generations[partition], anyGeneration)))
+	}
+	return args
+}
+
+func (c *Consumer) claimRefusal(partition int, refused error) error {
+	return fmt.Errorf("claim partition %d: %w", partition, c.r.cfg.refusal(refused))
 }
 
 // appendOwner adds the claim to an OPEN. An owner with its state in memory need not be spared, since it goes on as a standby.
@@ -67,10 +75,10 @@ func (s *stream) claimAnswered(reply any, refused error) error {
 		return nil
 	}
 	if refused != nil {
-		return fmt.Errorf("claim partition %d: %w", s.partition, s.c.r.cfg.refusal(refused))
+		return s.c.claimRefusal(s.partition, refused)
 	}
 	f := fieldsOf(reply)
-	s.claimed, s.claimedIn, s.token = true, s.c.r.clustersLeft, f.Natural("token")
+	s.claimed, s.token = true, f.Natural("token")
 	s.c.generations[s.partition] = cmp.Or(s.c.generations[s.partition], s.token)
 	pos, stored := Position{History: s.c.r.history}, f.Value("seq") != nil
 	if stored {
@@ -116,9 +124,6 @@ func (s *stream) depose() {
 	case s.c.r.cfg.InMemory:
 		s.standBy() // until the next member list says more
 	default:
-		if s.claimed && s.claimedIn != s.c.r.clustersLeft {
-			s.c.group.foreign[s.partition] = true
-		}
 		if s.uncommitted && !s.committed {
 			s.c.group.starved[s.partition] = true
 		}

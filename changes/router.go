@@ -36,6 +36,8 @@ type router struct {
 	firstToken uint64 // the token for the time at which it connected, or 0
 	// deliver takes the events of a READ. It must call link.release when it has room for more.
 	deliver func(*link, []Event)
+	// leftCluster, if set, is called once the router has gone over to another cluster with the same history.
+	leftCluster func()
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -62,7 +64,6 @@ type router struct {
 
 	lastCause         error     // of a lost link
 	warned, refusedAt time.Time // when it last logged that partitions are out of reach, and another cluster
-	clustersLeft      int       // for others with the same history
 }
 
 type requests map[*request]struct{}

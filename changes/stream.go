@@ -44,7 +44,6 @@ type stream struct {
 	behind       bool // it was built when this process lost touch, and has not been opened since
 	standby      bool // it has no claim, and follows only to be ready for one
 	token        uint64
-	claimedIn    int  // router.clustersLeft, when it was claimed
 	unstored     bool // its given position is the name's start, which the cluster still lacks
 	uncommitted  bool
 	committed    bool      // something, under this claim

@@ -90,6 +90,22 @@ func TestACursorDoesNotReviveANameThatOneDatabaseHasForgotten(t *testing.T) {
 	wire.Dial(t, gateway.Addr, 2).Want("-FORGOTTEN …", consume(cursor)...)
 }
 
+func TestAGenerationOfManyDatabasesHasOnlyTheThreePartsThatTheLastReleaseReads(t *testing.T) {
+	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 4})
+	cfg := changes.Config{Addrs: d.Addrs(), Name: "n", From: changes.Now, Databases: []int{0, 1, 2, 15}}
+	first := d.follow(cfg)
+	cfg.Generation, cfg.Databases = first.Generation(), append(cfg.Databases, 7)
+	if first.Close(); strings.Count(string(cfg.Generation), ".") != 2 {
+		t.Errorf("the generation is %s", cfg.Generation)
+	}
+	d.follow(cfg).Close()
+	d.cli("forget", "n", "--database", "15")
+	d.follow(changes.Config{Name: "n", From: changes.Now, Databases: []int{15}}).Close()
+	if _, err := changes.Follow(d.ctx, cfg); !errors.As(err, new(*changes.ForgottenError)) {
+		t.Errorf("it joined a later name in one database: %v", err)
+	}
+}
+
 func TestAfterARestoreAnUnknownNameSaysWhetherItIsNewOrLost(t *testing.T) {
 	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1, Flags: []string{"--history-budget", "16MiB", "--journal-size", "128MiB"}})
 	follow := func(name string, options ...string) []string {

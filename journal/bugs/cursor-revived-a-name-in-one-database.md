@@ -6,8 +6,8 @@
 
 **Cause.** A generation named the first three partitions, which are all of database 0, while a name is forgotten for each database by itself.
 
-**Fix.** It names partitions of each database, and joining waits for one of each.
+**Fix.** It covers each database, and joining waits for an answer from each. At first it had a part for each. A tester of that (a model) showed that v0.4.0's gateway and Go package refuse more than three. So the third part now stands for the other databases, with the highest of their tokens, and v0.4.0 passes over it.
 
-**Test.** `TestACursorDoesNotReviveANameThatOneDatabaseHasForgotten`.
+**Tests.** `TestACursorDoesNotReviveANameThatOneDatabaseHasForgotten`, `TestAGenerationOfManyDatabasesHasOnlyTheThreePartsThatTheLastReleaseReads`.
 
-**Cost.** The Go package of v0.4.0 refuses the longer generation. So did its gateway, as a tester of this fix (a model) showed. A cursor now has the further parts where that gateway sees an unknown member (`TestACursorShowsTheLastReleaseThreePartsOfAGeneration`).
+**Cost.** With several databases, two partitions can answer for database 0, and not three. Among two or more of the folded databases, a name that is forgotten and made again is told from its last life by the cluster's steady clock. So that must take longer than their actives' clocks differ.

@@ -6,12 +6,12 @@
 
 **Cause.** Only the cluster decided whether a name was rewound, and the original had lost nothing.
 
-**Fix.** A process remembers the partitions that it owned in a cluster that it has left. If its next claim of one is not rewound, it rolls back to 0 and takes a snapshot.
+**Fix** (`changes/foreign.go`). A process that changes clusters claims every partition with `REWIND`. That stores the mark that an unfinished snapshot leaves, so whoever owns the partition next is rewound. A gateway's cursor names its cluster, and names none of them until every partition has the mark. Nodes of v0.4.0 refuse the option, and there the process takes a snapshot at its own next claim.
 
-**Test.** `TestANameThatGoesOverToAClusterWithNoLossIsRewound`.
+A first fix had only that note, for the process's own partitions. Its tester (a model) showed that it missed `CHANGES.CONSUME`, and the partitions that a process takes over.
 
-**Cost.** At most one needless snapshot for each partition after a restore.
+**Tests.** `TestANameThatGoesOverToAClusterWithNoLossIsRewound`, `TestACursorFromARestoreThatWasGivenUpRewindsItsName`, `TestAProcessThatReturnsToTheOriginalRewindsTheOthersSharesToo`.
 
-**What remains.** A process that is stopped during the switch knows nothing of the restore, and nor does the original, which holds all of a name's state. So nothing can tell that run from one with no restore. `e2e/known/consumers/name_returns_to_the_original_unrewound.py` shows it.
+**Cost.** After a restore, each process that goes over can cause one needless rollback of each partition.
 
-A tester of this fix (a model) found two more ways, which are open. A gateway makes a new consumer for `CHANGES.CONSUME` when the cluster changes, and the cursor names no cluster. A process that takes over another's partitions after the switch has no note of those. Rewinding them all would also rewind takeovers long after a plain restore.
+**What remains, and why no fix exists.** Take two runs. In both, the consumer and the original stop, and later start from their own files. In one, a restore ran meanwhile and fed the sink. A named process keeps no file, so every file and every message is the same in both runs. One run needs a rollback, and the other is promised none. `e2e/known/consumers/name_returns_to_the_original_unrewound.py` shows it.

@@ -7,7 +7,7 @@
 //   - Sending the one before, as a client does that has lost a reply, gets the same batch again.
 //   - Any other is from a member that has gone, with this gateway's last run or on another gateway. The client joins
 //     afresh, is told so, and gets again what was not committed. The cursor also has the name's generation, so
-//     this brings back no name that has been forgotten.
+//     this brings back no name that has been forgotten, and the cluster, so a sink that has followed another is rewound.
 //
 // So a call is safe to repeat, and stock clients may reconnect and resend as they like. A member belongs
 // to no connection, for the sake of pools. It leaves shortly after the connection that last used it.
@@ -75,6 +75,7 @@ func (s *Service) Close() {
 // Release has a member acknowledge a batch, commit and leave, since its client is about to join again.
 // It answers with the seat for that, or "" if neither this gateway nor an earlier one has the member.
 func (s *Service) Release(user, id string, batch uint64, answer func(changes.Seat)) {
+	id, _, _ = strings.Cut(id, "_") // a successor of v0.4.0 leaves the cursor's cluster on
 	s.mu.Lock()
 	m := s.members[id]
 	if m == nil || m.user != user {
@@ -198,7 +199,7 @@ func (c *connection) Consume(call gateway.ConsumeCall, out *resp.Writer) {
 		out.Error(refusal("ERR", err))
 	default:
 		out.Array(2)
-		out.BulkString(formatCursor(m.id, b.generation, b.number))
+		out.BulkString(b.String())
 		out.Array(len(b.lines))
 		for _, line := range b.lines {
 			line.write(out, call.Flush)

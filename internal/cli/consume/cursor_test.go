@@ -3,16 +3,13 @@ package consume
 import (
 	"strings"
 	"testing"
-
-	"example.com/baton/changes"
 )
 
-func TestACursorShowsTheLastReleaseThreePartsOfAGeneration(t *testing.T) {
-	for _, want := range []changes.Generation{"", "0:a", "0:a.1:b.2:c", "0:a.1:b.2:c.4:d.5:e"} {
-		cursor := formatCursor("M", want, 7)
-		member, generation, number, err := parseCursor(cursor)
-		if strings.Count(cursor, ".") > 3 || member != "M" || generation != want || number != 7 {
-			t.Errorf("%s is read as %q, %q, %d, %v", cursor, member, generation, number, err)
+func TestACursorOfTheLastReleaseNamesNoCluster(t *testing.T) {
+	for _, want := range []cursor{{"M", "", "", 7}, {"M", "", "0:a.1:b.2:c", 7}, {"M", "c1", "0:a.1:b.2:c", 7}} {
+		text := strings.Replace(want.String(), "_.", ".", 1)
+		if got, err := parseCursor(text); got != want {
+			t.Errorf("%s is read as %#v, %v", text, got, err)
 		}
 	}
 }

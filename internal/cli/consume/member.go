@@ -39,11 +39,10 @@ type member struct {
 }
 
 type batch struct {
-	number     uint64
-	generation changes.Generation
-	lines      []line
-	bytes      int
-	events     []changes.Event // without their changes
+	cursor
+	lines  []line
+	bytes  int
+	events []changes.Event // without their changes
 }
 
 // next returns the batch after the one with this number.
@@ -59,7 +58,7 @@ func (m *member) next(ctx context.Context, number uint64, r *request) (batch, er
 	if m.consumer.Acknowledge(m.last.events...); len(m.last.lines) > 0 {
 		m.consumer.NoteProgress()
 	}
-	m.last = batch{number: number + 1, generation: m.consumer.Generation()}
+	m.last = batch{cursor: cursor{m.id, m.consumer.LastCluster(), m.consumer.Generation(), number + 1}}
 	if m.rejoined {
 		m.last.lines, m.rejoined = []line{{text: []byte(`{"type":"rejoin"}`)}}, false
 	}

@@ -24,8 +24,7 @@ const (
 
 // A request is a parsed command.
 type request struct {
-	member string // from the cursor; empty for "0"
-	number uint64
+	cursor
 	block  time.Duration
 	count  int
 	config changes.Config // used only to join
@@ -59,10 +58,11 @@ var errSyntax = errors.New(command.ErrTextSyntax)
 // parse returns errors that are ready to be replies.
 func parse(args [][]byte) (r *request, err error) {
 	r = &request{block: defaultBlock, count: defaultCount, config: changes.Config{Name: string(args[1]), Addrs: []string{""}}}
-	if cursor := string(args[2]); cursor != "0" {
-		if r.member, r.config.Generation, r.number, err = parseCursor(cursor); err != nil {
+	if text := string(args[2]); text != "0" {
+		if r.cursor, err = parseCursor(text); err != nil {
 			return nil, err
 		}
+		r.config.Generation, r.config.LastCluster = r.generation, r.cluster
 	}
 	for rest := args[3:]; len(rest) > 0 && err == nil; {
 		switch option := strings.ToUpper(string(rest[0])); {

@@ -314,7 +314,7 @@ func table() []group {
 		}},
 		{"changes", "Change streams", []*Spec{
 			streams("CHANGES.BIND partition name [NOW [ASK | NEW | LOST | USED]] [option ...]", -3, "Creates a named consumer, or checks its options."),
-			streams("CHANGES.CLAIM partition name [GENERATION n] [SPARE]", -3, "Takes over a named consumer."),
+			streams("CHANGES.CLAIM partition name [GENERATION n] [SPARE] [REWIND]", -3, "Takes over a named consumer."),
 			streams("CHANGES.CLOSE partition", 2, "Closes a stream."),
 			streams("CHANGES.COMMIT partition name token branch seq [INITIAL]", -6, "Stores a named consumer's position."),
 			streams("CHANGES.CONSUME name cursor [option ...]", -3, "Acknowledges a named consumer's last batch and returns its next. Only a gateway serves it."),

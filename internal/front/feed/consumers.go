@@ -68,6 +68,8 @@ func (s *Streams) changesClaim(args [][]byte) bool {
 			q.Generation = w.Number()
 		case command.Is(word, "spare"):
 			q.Spare = true
+		case command.Is(word, "rewind"):
+			q.Rewind = true
 		default:
 			w.Fail(command.ErrTextSyntax)
 		}

@@ -178,6 +178,8 @@ type ClaimRequest struct {
 	Generation uint64
 	// Spare leaves the name to an owner that would lose its work.
 	Spare bool
+	// Rewind says that the sink has followed another cluster. It counts as a reset.
+	Rewind bool
 }
 
 // ClaimConsumer gives a named consumer a new owner.
@@ -194,6 +196,9 @@ func (c *Copy) ClaimConsumer(q ClaimRequest, r *Request) (claim Claim, g Gate, v
 		}
 		consumer.Owner = c.nextToken(consumer, r)
 		consumer.Claimed = c.lead.branch.ID
+		if q.Rewind && !c.isRewound(consumer) {
+			consumer.Reset = true
+		}
 		rewound := c.isRewound(consumer)
 		// The new token shuts out the commits of old positions. An initial one stays, as it only says where the name began.
 		if consumer.Reset || rewound && consumer.Heeded != 0 {

@@ -228,6 +228,9 @@ func (s *session) control(p *partition, command, name string, args []string) any
 		}
 	default:
 		n := p.name(name)
+		if slices.Contains(args, "REWIND") && !n.rewound {
+			n.rewound, n.position = true, &changes.Fork{Branch: p.log[0].Branch}
+		}
 		s.tokens++
 		if n.token = s.tokens; n.position == nil || n.position.Branch == 0 {
 			return []any{"token", n.token, "branch", nil, "seq", nil, "rewound", n.rewound, "keep", 0}
