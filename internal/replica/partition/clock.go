@@ -71,7 +71,8 @@ func (f *Intake) readClock(m *Message, now host.Instant) {
 	} else if f.reading == (Reading{}) && len(m.Body) == 16 && le.Uint64(m.Body) != 0 { // the answer to its first Position
 		f.reading = Reading{time.Duration(le.Uint64(m.Body))*time.Millisecond - time.Duration(now), now.Sub(f.began), now}
 		f.inlet.noteReading(f.reading)
-		c.present.set(Dated, int64(le.Uint64(m.Body[8:])), now)
+		sentMs := int64(le.Uint64(m.Body[8:]))
+		c.hearPresent(Span{sentMs, sentMs + f.reading.Trip.Milliseconds()}, now)
 	}
 	if c.log.Branch.ID.Epoch() == f.epoch {
 		c.clock.from, c.clock.reading = f.inlet.From, f.reading

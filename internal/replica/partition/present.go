@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -42,6 +43,15 @@ func (c *Copy) Present(now host.Instant) (timeMs int64, _ Dating) {
 // expectRecords keeps the next records from passing for those of a copy that has been removed.
 func (p *present) expectRecords() { p.dating.CompareAndSwap(uint32(Vacant), uint32(Undated)) }
 
+// hearPresent takes the times between which the active has shown the partition's to be. After a slow round trip those
+// are far apart, so the estimate moves no further than it must.
+func (c *Copy) hearPresent(theirs Span, now host.Instant) {
+	timeMs, _ := c.Present(now)
+	c.present.set(Dated, theirs.nearest(cmp.Or(timeMs, c.env.ClockMs(now))), now)
+}
+
+func (s Span) nearest(timeMs int64) int64 { return min(max(timeMs, s.FromMs), s.ToMs) }
+
 // tickPresent renews the estimate. A former active may have set its clock since it lost the role, so that clock is used
 // only for want of any other.
 func (c *Copy) tickPresent(t *Tick) {
@@ -54,13 +64,14 @@ func (c *Copy) tickPresent(t *Tick) {
 	}
 	timeMs, dating := c.Present(t.Now)
 	byClock := func(ms int64) int64 { return ms - lagAt(c.log.Branch.LevelMs, ms) }
+	if dating != Dated {
+		timeMs, dating = byClock(t.NowMs), Guessed
+	}
 	switch theirs, known := c.predecessorsClock(t); {
 	case c.lead != nil && c.lead.phase != preparing:
 		timeMs, dating = c.timeMs(t.NowMs, t.Now), Dated
 	case known && (dating != Dated || c.predecessor() == c.entry.Active):
-		timeMs, dating = byClock(theirs.FromMs), Dated
-	case dating != Dated:
-		timeMs, dating = byClock(t.NowMs), Guessed
+		timeMs, dating = Span{byClock(theirs.FromMs), byClock(theirs.ToMs)}.nearest(timeMs), Dated
 	}
 	c.present.set(dating, max(timeMs, c.log.TimeMs), t.Now)
 }
