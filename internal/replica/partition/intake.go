@@ -71,6 +71,10 @@ func (c *Copy) fromActive(in *Inlet, m *Message, now host.Instant) *Intake {
 	if f.state != live && (m.Kind == Append || m.Kind == Saved) { // of an offer that it has not accepted
 		return nil
 	}
+	if view := c.env.view.Load(); m.Kind == Refill && m.Index < c.log.Saved && view != nil && !c.mayDiscard(view) {
+		f.state = unopened // it tells its Position again once it is vetted
+		return nil
+	}
 	switch m.Kind {
 	case Start:
 		f.start(m.Index)

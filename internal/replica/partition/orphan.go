@@ -9,27 +9,44 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-// vetting keeps a forced recovery from erasing anything.
+// vetting keeps a recovery from erasing anything.
 //
 // A log is cut or replaced only after its copy has told an active its Position, and is removed only when a Tick says so.
 // Neither happens until the copy has been vetted against the partition's last forced recovery: its log is compared with
 // the active's, and if it has changes that the recovery gave up, it is an orphan, and is first set aside as a file.
 //
+// A recovery from two old disks gives changes up too, and no map tells of that. So a copy is vetted once more before it
+// discards saved changes that the active is not known to have.
+//
 // None of this is stored. A node that restarts vets its copies again.
 type vetting struct {
 	vetted, orphanedBy recovery
-	keptSeq            record.Seq   // the last change of an orphan that the cluster is known to have too
-	keptUnsure         bool         // it may have later ones
-	toldPosition       record.Epoch // the last epoch in which it did
+	keptSeq            record.Seq      // the last change of an orphan that the cluster is known to have too
+	keptUnsure         bool            // it may have later ones
+	toldPosition       record.Epoch    // the last epoch in which it did
+	discarding         record.BranchID // the log's branch when it was last to be discarded
 }
 
-// recovery is how a map knows a partition's last forced recovery. It is zero if there has been none.
+// recovery is what a copy is vetted against: the last forced recovery that a map knows, and any unforced one after a
+// branch. It is zero if there is no cause to ask.
 type recovery struct {
 	line  uint64
 	epoch record.Epoch
+	after record.BranchID
 }
 
-func (c *Copy) recoveryIn(m *partmap.Map) recovery { return recovery{m.Line, m.ForcedEpoch(c.id)} }
+func (c *Copy) recoveryIn(m *partmap.Map) recovery {
+	return recovery{m.Line, m.ForcedEpoch(c.id), c.discarding}
+}
+
+// mayDiscard reports whether the log's saved changes may go. If not, it has the copy vetted.
+func (c *Copy) mayDiscard(m *partmap.Map) bool {
+	if c.log.SavedPoint().Seq > 0 && c.discarding != c.log.Branch.ID {
+		c.discarding = c.log.Branch.ID
+		c.askForTick()
+	}
+	return !c.unvetted(m)
+}
 
 func (c *Copy) unvetted(m *partmap.Map) bool {
 	return c.log.Last.Seq > 0 && c.recoveryIn(m) != c.vetted
@@ -109,7 +126,8 @@ func (v Vetting) Compare(active record.FailoverLog) {
 	defer c.unlock()
 	shared, kept, unsure := c.agreedWith(active)
 	followed := shared.Epoch() >= v.recovery.epoch || c.sharesLastRecovery(active) || unsure && c.leadsTo(active)
-	if followed || kept >= c.log.Last.Seq {
+	forgotten := !unsure && kept < c.log.SavedPoint().Seq && c.log.Branches.LastLoss() == active.LastLoss()
+	if !forgotten && (followed || kept >= c.log.Last.Seq) {
 		c.vetted = v.recovery
 	} else {
 		c.orphanedBy, c.keptSeq, c.keptUnsure = v.recovery, kept, unsure
@@ -164,7 +182,7 @@ func (c *Copy) StartSettingAside() (*SettingAside, error) {
 		return nil, ErrBusy
 	}
 	defer ticket.unlock(false)
-	if c.orphanedBy.epoch != 0 && c.orphanedBy == c.vetted {
+	if c.orphanedBy != (recovery{}) && c.orphanedBy == c.vetted {
 		return nil, ErrSpoiled // it has been set aside since it was listed
 	}
 	l, settings := &c.log, &c.env.Settings
@@ -191,7 +209,8 @@ func (s *SettingAside) Finish(durable bool) {
 	c.lock()
 	defer c.unlock()
 	if durable {
-		c.vetted = s.recovery
+		c.vetted, c.discarding = s.recovery, c.log.Branch.ID
+		c.vetted.after = c.discarding // the file has all that discarding would lose
 		c.askForTick()
 	}
 }

@@ -153,8 +153,8 @@ func (c *Copy) tick(t *Tick, d *Duties) (held bool) {
 		c.tickHistory(t, d)
 	case c.log.Last.Index == 0 && !c.files.Damaged:
 		return c.follow != nil
-	case c.joined < e.Epoch && c.replaced(t.Map):
-		c.removeIfVetted(t, d)
+	case c.joined < e.Epoch && c.replaced(t.Map) && c.mayDiscard(t.Map):
+		d.Remove = append(d.Remove, c)
 	}
 	return true
 }

@@ -9,22 +9,48 @@ import (
 	"example.com/baton/internal/testing/simhost"
 )
 
+// startTwoOnOldDisks stops partition 0's set, and starts two of it on disks that have only the first of three sales.
+func (c *cluster) startTwoOnOldDisks() (third *server) {
+	set := c.membersOfFirst()
+	shopper := c.call(set[0]).send("SET seat ann").expect("+OK")
+	images := []simhost.Image{set[0].Disk().Clone(), set[1].Disk().Clone()}
+	shopper.send("SET seat bob").expect("+OK").send("SET seat cat").expect("+OK")
+	c.crash("fault: old disk", true, set...)
+	for i, image := range images {
+		set[i].Disk().Restore(image)
+		set[i].start()
+	}
+	c.expect(c.pass(roleLimit))
+	return set[2]
+}
+
+var setAmongSeven = admin.Init{Nodes: 7, Partitions: 1, Copies: 3, MinCopies: 2}
+
 // journal/bugs/limit-two-old-disks.md
 func TestKnownIssueTwoOldDisksLoseAWriteWithoutAWord(t *testing.T) {
-	playDisaster(t, admin.Init{Nodes: 7, Partitions: 1, Copies: 3, MinCopies: 2}, func(c *cluster) {
-		set := c.membersOfFirst()
-		shopper := c.call(set[0]).send("SET seat ann").expect("+OK")
-		images := []simhost.Image{set[0].Disk().Clone(), set[1].Disk().Clone()}
-		shopper.send("SET seat bob").expect("+OK")
-		epoch := c.latest.Entries[0].Epoch
-		c.crash("fault: old disk", true, set...)
-		for i, image := range images {
-			set[i].Disk().Restore(image)
-			set[i].start()
-		}
-		c.expect(c.pass(roleLimit))
+	playDisaster(t, setAmongSeven, func(c *cluster) {
+		c.startTwoOnOldDisks()
 		seat := c.call(c.membersOfFirst()[0]).send("GET seat").next().String()
-		known.Issue(t, seat == `$"ann"`, "after epoch %d, and with no operator, the seat is %s", epoch, seat)
+		known.Issue(t, seat == `$"ann"`, "with no operator, the seat is %s", seat)
+	})
+}
+
+func TestTheLastCurrentDiskSetsAsideWhatTwoOldOnesLost(t *testing.T) {
+	t.Run("before it is refilled", func(t *testing.T) {
+		playDisaster(t, setAmongSeven, func(c *cluster) {
+			third := c.startTwoOnOldDisks()
+			third.start()
+			c.expect(c.awaitOrphan("the sales to be set aside", third, 0, 3))
+		})
+	})
+	t.Run("before it is removed", func(t *testing.T) {
+		playDisaster(t, setAmongSeven, func(c *cluster) {
+			third := c.startTwoOnOldDisks()
+			c.membersOfFirst()[0].ask(admin.Request{Op: admin.OpDrain, Node: third.Name()}, func(_ any, err error) { c.expect(err) })
+			c.expect(c.pass(roleLimit))
+			third.start()
+			c.expect(c.awaitOrphan("the sales to be set aside", third, 0, 3))
+		})
 	})
 }
 
