@@ -18,7 +18,30 @@ type logEnd struct {
 
 func (s *server) logEnd(p int) logEnd {
 	marks := s.copyOf(p).Marks()
-	return logEnd{s.copyOf(p).FailoverLog(), record.Point{Index: marks.Last, Seq: marks.Seq}}
+	return logEnd{s.cluster.parents.complete(p, s.copyOf(p).FailoverLog()), record.Point{Index: marks.Last, Seq: marks.Seq}}
+}
+
+// parents has the branch before each that has been seen. Without it, a pruned log would seem to have given its past up.
+type parents map[branchOf]record.Branch
+
+type branchOf struct {
+	partition int
+	id        record.BranchID
+}
+
+// complete learns from a failover log, and returns it with the branches that it has pruned.
+func (known parents) complete(p int, log record.FailoverLog) record.FailoverLog {
+	for i := 1; i < len(log); i++ {
+		known[branchOf{p, log[i].ID}] = log[i-1]
+	}
+	for len(log) > 0 {
+		parent, ok := known[branchOf{p, log[0].ID}]
+		if !ok {
+			break
+		}
+		log = append(record.FailoverLog{parent}, log...)
+	}
+	return log
 }
 
 func (l *logEnd) covers(other logEnd) bool {

@@ -30,13 +30,14 @@ type rescue struct {
 
 	forced    map[int]forcing // by partition
 	holdings  map[holding]heldLog
+	parents   parents
 	preferred []string // the nodes whose copies the operator keeps, if there are rivals
 	forgotten uint64   // a line that the later ones need not outnumber, since they know nothing of it
 }
 
 func (c *cluster) beginRescue() {
 	c.noteBranches()
-	c.rescue = rescue{rescuing: true, treasure: c.findTreasure(), forced: map[int]forcing{}, holdings: map[holding]heldLog{}}
+	c.rescue = rescue{rescuing: true, treasure: c.findTreasure(), forced: map[int]forcing{}, holdings: map[holding]heldLog{}, parents: parents{}}
 	c.dataLost = true
 	c.noteHoldings()
 }
