@@ -27,6 +27,19 @@ So once a read has had to wait, later reads of keys with its length and start fi
 - One read that waits slows all keys of its length and first 8 bytes, for as long as the gateway runs. Their `GET`s fell by 10 to 30%.
 - Each read of a pipeline waits afresh. 1,000 `GET`s of a key whose channel had subscribers coming and going took 0.1 and 0.7 s, against 3 ms.
 
-**What is left.** Nothing orders two gateways, or a node's own connections. `TestKnownIssueAReadPassesASubscriptionOnAnotherGateway` shows the first. And until a gateway has held one such read, one can pass a subscription that is still in its socket (`TestKnownIssueAGatewaysFirstReadPassesASubscriptionThatIsUnreadInItsSocket`). To rule that out, every read would have to poll, at the cost above. To end the slowdown after a time would bring that window back each time. Neither was built.
+**Second fix: one rule for every read.** That filter of names left a hang for a gateway's first such caller, and slowed similar keys for good. A subscriber with a long run of changes also held up all those reads. The filter is gone. No read of keys starts until every worker has acted on the input that reached it first, and a run is listed for 256 KiB. The reads of one round share a poll, and so do all those that a connection has sent so far.
+The old poll also took one round for all of a worker's sockets, though a round takes at most 512.
 
-**Second fix.** A read also passed a subscription that had over 16 KiB of others ahead of it. While a subscriber's run of changes goes on past what has been read, its user's reads of such keys now wait for the rest to be listed. `TestAReadFollowsASubscriptionThatHasManyAheadOfIt` guards it. A mass subscription can hold those reads for up to a timeout.
+**Tests.** `TestAGatewaysFirstReadFollowsASubscriptionThatIsUnreadInItsSocket`, `TestAMassOfSubscriptionsHoldsUpNoReadOfAnotherName` and `TestAfterInputWaitsForMoreSocketsThanOneRoundTakes`.
+
+**Cost.** Every read waits for the slowest worker. These are thousands of `GET`s a second, before and after, in two runs of 1.5 s each. The node, the gateway and the load shared four cores of a busy machine.
+
+| Connections × pipeline | One worker | Two workers |
+|---|---|---|
+| 1 × 1 | 7.5, 7.5 → 8.0, 8.3 | 9.1, 8.1 → 5.2, 4.8 |
+| 128 × 1 | 56, 53 → 48, 49 | 51, 51 → 37, 38 |
+| 128 × 16 | 256, 280 → 236, 265 | 182, 210 → 190, 173 |
+
+**What is left.** Nothing orders two gateways, and nothing can. Let gateway A be frozen, while B serves the `GET` and then the result's `SET` and `PUBLISH`. B must answer those, since A may be dead. In one run the caller's `SUBSCRIBE` was sent to A before the `GET`, and is delayed on its way until after the `PUBLISH`. In the other it is sent only after that. All servers see the same in both. So the subscriber either misses the result in the first, or hears an old message in the second, by any length of time. `TestKnownIssueAReadPassesASubscriptionOnAnotherGateway` shows it.
+
+That proof does not cover a caller whose two connections go straight to one node. The same rule could be built there, at the cost above for every direct read and with far more workers. It was not built.

@@ -2,6 +2,9 @@ package gateway
 
 import "example.com/baton/internal/front/resp"
 
+// maxRunBytes is how much of a run is read ahead. Redis serves other connections after 16 KiB of one.
+const maxRunBytes = 256 << 10
+
 // changeRun is a connection's change of subscriptions that is under way, and those that follow it in the input. Their
 // channels are listed as unconfirmed. The run ends at any command but those and PING, since that might wait for ever,
 // or be a read that waits for the run.
@@ -9,8 +12,6 @@ type changeRun struct {
 	current     queuedChange // zero once it is answered
 	queued      []queuedChange
 	queuedBytes int
-	// rest stands for the subscriptions that may follow, while the run goes on past what has been read ahead.
-	rest listed
 }
 
 type queuedChange struct {
@@ -25,13 +26,8 @@ func (c *client) extendRun() {
 	if c.changes == nil {
 		c.changes = new(changeRun)
 	}
-	c.listRest(c.listQueued())
-}
-
-// listQueued reports whether the run goes on past the input that it may look at.
-func (c *client) listQueued() (goesOn bool) {
 	r, input := c.changes, c.Socket.Input()
-	input = input[:min(len(input), readAheadBytes)]
+	input = input[:min(len(input), maxRunBytes)]
 	for parser := new(resp.Parser); r.queuedBytes < len(input); {
 		args, size, _ := parser.Parse(input[r.queuedBytes:])
 		if len(args) == 0 {
@@ -39,7 +35,7 @@ func (c *client) listQueued() (goesOn bool) {
 		}
 		spec, _ := c.state.Lookup(args)
 		if spec == nil || !changesSubscriptions(spec) && spec.Name != "ping" {
-			return false
+			break
 		}
 		next := queuedChange{bytes: size}
 		if spec.Name == "subscribe" || spec.Name == "ssubscribe" {
@@ -48,17 +44,6 @@ func (c *client) listQueued() (goesOn bool) {
 			}
 		}
 		r.queued, r.queuedBytes = append(r.queued, next), r.queuedBytes+size
-	}
-	return r.underWay() && (c.Socket.Buffered() > len(input) || c.Socket.Unread())
-}
-
-func (c *client) listRest(goesOn bool) {
-	switch r, u := c.changes, &c.worker.unconfirmed; {
-	case goesOn && r.rest.element == nil:
-		r.rest = u.add(userName{c.account.user, anyName})
-	case !goesOn && r.rest.element != nil:
-		u.remove(r.rest)
-		r.rest = listed{}
 	}
 }
 
@@ -78,9 +63,7 @@ func (c *client) unlistCurrent() {
 	for _, l := range c.changes.current.channels {
 		c.worker.unconfirmed.remove(l)
 	}
-	if c.changes.current = (queuedChange{}); !c.changes.underWay() {
-		c.listRest(false)
-	}
+	c.changes.current = queuedChange{}
 }
 
 func (c *client) endRun() {

@@ -42,7 +42,8 @@ type client struct {
 	waiting    waiting
 	arrears    arrears
 	behind     behind
-	lastPoll   *poll
+	poll       *poll // that its reads wait for, or nil
+	polledTo   int64 // the offset in its input up to which they need no other
 
 	touched bool
 	// stalled says that a whole command may be waiting in the input. backlogSince is since when that has been so.
@@ -174,7 +175,11 @@ func (c *client) listen() (unread bool) {
 	if c.Closing() {
 		c.DropInput()
 	}
-	for wanted := !c.stalled; !c.gone && (wanted || c.Socket.Unread() && len(c.Socket.Input()) < readAheadBytes); wanted = false {
+	ahead := readAheadBytes
+	if c.changes.underWay() {
+		ahead = maxRunBytes
+	}
+	for wanted := !c.stalled; !c.gone && (wanted || c.Socket.Unread() && len(c.Socket.Input()) < ahead); wanted = false {
 		heard, err := c.Fill(&c.worker.tally)
 		if heard && c.state.Rights != 0 {
 			c.HeardAt, c.lingers = c.worker.now, c.Closing()

@@ -72,16 +72,6 @@ func TestKnownIssueADrainCutsAPipelineThatStallsForLong(t *testing.T) {
 	known.Issue(t, err != nil, "its second command got %v", err)
 }
 
-func TestKnownIssueAGatewaysFirstReadPassesASubscriptionThatIsUnreadInItsSocket(t *testing.T) {
-	w := newWorld(t, gateway.Config{})
-	w.ShortIO = 0
-	caller, sub, far := w.dial(), w.dial(), w.keyApartFrom("a")
-	w.Slow(w.front, w.active(far), 100*ms, 0)
-	w.inOneRound([]*conn{caller, sub, caller}, []string{"PING"}, []string{"SUBSCRIBE " + far, "SUBSCRIBE a"}, []string{"GET a"})
-	count := caller.expect("+PONG", "_").send("PUBLISH a 42").next()
-	known.Issue(t, count.String() == ":0", "PUBLISH gave %s", count)
-}
-
 func TestKnownIssueAnElementIsLostWithItsGateway(t *testing.T) {
 	w := newWorld(t, gateway.Config{})
 	direct, c := w.dialer("q")(), w.dial().says("RPUSH q job", ":1")

@@ -75,9 +75,10 @@ func TestAReadSharesNoRequestThatHasLeft(t *testing.T) {
 
 func TestASharedReadPassesNoRequestOfItsOwnClient(t *testing.T) {
 	w, c := newSharingWorld(t, 4)
-	w.inOneRound(c, []string{"GET {a}1"}, []string{"MSET {a}1 new {a}2 new", "GET {a}1"}, []string{"GET {a}2", "GET {a}1"}, []string{"GET {a}1"})
+	elsewhere := "GET " + w.keyApartFrom("a") // so that the write starts in the same round as the reads
+	w.inOneRound(c, []string{"GET {a}1"}, []string{elsewhere, "MSET {a}1 new {a}2 new", "GET {a}1"}, []string{"GET {a}2", "GET {a}1"}, []string{"GET {a}1"})
 	c[0].expect(`$"one"`)
-	c[1].expect("+OK", `$"new"`)
+	c[1].expect("_", "+OK", `$"new"`)
 	c[2].expect(`$"new"`, `$"new"`)
 	c[3].expect(`$"one"`)
 }

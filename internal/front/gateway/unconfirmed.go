@@ -2,12 +2,12 @@ package gateway
 
 import (
 	"container/list"
-	"hash/crc32"
 	"sync/atomic"
 
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/platform/rank"
 )
 
@@ -17,6 +17,7 @@ import (
 // read passed it, the value could come in between, and would never be heard of.
 //
 // So a read of a key waits for the subscriptions to that name which its user has already sent to this gateway.
+// One of those may still be unread in its socket, so every read first waits for a poll.
 // journal/bugs/read-passed-a-subscription.md has the other options.
 
 // unconfirmed lists the subscriptions that have arrived and have no answer yet. It is safe for concurrent use.
@@ -24,10 +25,6 @@ type unconfirmed struct {
 	// These spare other reads the lock.
 	total   atomic.Int32
 	buckets [1024]atomic.Int32
-	// A subscription may also be unread in its socket. To rule that out takes a poll, which is too slow for every read.
-	// So it is for keys that are shaped like one whose read has had to wait.
-	anyRaced atomic.Bool
-	raced    [4096]atomic.Bool
 
 	mu     rank.Mutex[rank.Leaf]
 	serial uint64                  // the last one's
@@ -36,9 +33,6 @@ type unconfirmed struct {
 
 // userName is a channel or key, as one user names it.
 type userName struct{ user, name string }
-
-// anyName is listed for a subscriber that has sent more changes than have been read.
-const anyName = ""
 
 // listed is an entry of unconfirmed.
 type listed struct {
@@ -89,75 +83,83 @@ func (u *unconfirmed) oldest(user string, name []byte) (serial, last uint64) {
 	return serial, u.serial
 }
 
-// shape returns the flag that names of one length and start share.
-func (u *unconfirmed) shape(name []byte) *atomic.Bool {
-	const startBytes = 8
-	return &u.raced[crc32.Update(uint32(len(name)), crc32.IEEETable, name[:min(len(name), startBytes)])%uint32(len(u.raced))]
-}
-
 // awaitsSubscriptions is mustWait for a read of keys.
 func (c *client) awaitsSubscriptions(st *step) bool {
-	u := &c.worker.unconfirmed
-	if u.total.Load() == 0 && !u.anyRaced.Load() || st.badKeys != "" && st.badKeys != command.ErrTextCrossSlot {
+	if c.worker.inNode || st.badKeys != "" && st.badKeys != command.ErrTextCrossSlot { // a node forwards no subscription
+		return false
+	}
+	if c.awaitsPoll(len(st.text)) {
+		return true
+	}
+	if c.worker.unconfirmed.total.Load() == 0 {
 		return false
 	}
 	for key := range st.spec.Keys(st.args) {
-		if u.anyRaced.Load() && u.shape(key).Load() && (c.awaitsPoll() || c.follows([]byte(anyName), &c.behind.lastRun)) {
-			return c.waitsInTime()
-		}
-		if c.follows(key, &c.behind.last) {
-			u.shape(key).Store(true)
-			u.anyRaced.Store(true)
+		if c.follows(key) {
 			return c.waitsInTime()
 		}
 	}
 	return false
 }
 
-// follows reports whether a name is listed with a serial up to a bound, which it sets the first time.
-func (c *client) follows(name []byte, bound *uint64) bool {
+// follows reports whether the next command is behind a subscription to a name. Later ones cannot add to its wait.
+func (c *client) follows(name []byte) bool {
 	serial, last := c.worker.unconfirmed.oldest(c.account.user, name)
-	if serial != 0 && *bound == 0 {
-		*bound = last
+	if serial != 0 && c.behind.last == 0 {
+		c.behind.last = last
 	}
-	return serial != 0 && serial <= *bound
+	return serial != 0 && serial <= c.behind.last
 }
 
-// behind is what a client's next command has to wait for. Whatever comes later cannot add to that.
-type behind struct {
-	poll *poll // or nil
-	// The serials of a subscription and of a listing of anyName, or 0.
-	last, lastRun uint64
-}
+// behind is the serial of the last subscription that a client's next command may have to wait for, or 0.
+type behind struct{ last uint64 }
 
-// poll has each worker act on all the input that reached it before a client's.
+// poll has each worker act on all the input that has reached it. The reads that a worker finds in one round share one.
 type poll struct {
-	heardAt host.Instant // the client's
-	left    atomic.Int32
+	left    atomic.Int32 // workers
+	waiting []*loop.Task
+	began   host.Instant
 }
 
-// awaitsPoll starts one unless the last covers the next command, and reports whether it is still under way.
-func (c *client) awaitsPoll() bool {
-	if c.behind.poll == nil {
-		if c.lastPoll == nil || c.lastPoll.heardAt != c.HeardAt {
-			c.lastPoll = c.startPoll()
+// awaitsPoll reports whether the next command, of so many bytes, has yet to see the end of one that began after it came.
+func (c *client) awaitsPoll(bytes int) bool {
+	w := c.worker
+	if at := c.Socket.Offset(); at+int64(bytes) > c.polledTo {
+		if w.nextPoll == nil {
+			w.nextPoll = &poll{began: w.now}
+			w.nextPoll.left.Store(int32(len(w.workers)))
 		}
-		c.behind.poll = c.lastPoll
+		c.poll, c.polledTo = w.nextPoll, at+int64(c.Socket.Buffered())
+		c.poll.waiting = append(c.poll.waiting, c.task)
 	}
-	return c.behind.poll.left.Load() > 0
+	if c.poll == nil {
+		return false
+	}
+	if due := c.poll.began.Add(w.cfg.Timeout); c.poll.left.Load() > 0 && w.now < due { // a worker may hang
+		c.task.RunBy(due)
+		return true
+	}
+	if c.timedOutAt == c.poll.began { // a poll must not begin a new hold
+		c.timedOutAt = w.now
+	}
+	c.poll = nil
+	return false
 }
 
-func (c *client) startPoll() *poll {
-	p := &poll{heardAt: c.HeardAt}
-	p.left.Store(int32(len(c.worker.workers)))
+// startPoll ends a round.
+func (w *worker) startPoll() {
+	p := w.nextPoll
+	if w.nextPoll = nil; p == nil {
+		return
+	}
 	done := func() {
 		if p.left.Add(-1) == 0 {
-			c.task.Post()
+			for _, task := range p.waiting {
+				task.Post()
+			}
 		}
 	}
-	for _, w := range c.worker.workers {
-		// The first round may have looked at its sockets already. The second looks, and acts at its end.
-		w.Do(func() { w.Do(func() { w.Do(done) }) })
+	for _, other := range w.workers {
+		other.AfterInput(done)
 	}
-	return p
 }

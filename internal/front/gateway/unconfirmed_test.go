@@ -159,3 +159,30 @@ func TestAReadFollowsASubscriptionThatHasManyAheadOfIt(t *testing.T) {
 		caller.says("GET "+result, "_").says("PUBLISH "+result+" 42", ":1")
 	}
 }
+
+func TestAGatewaysFirstReadFollowsASubscriptionThatIsUnreadInItsSocket(t *testing.T) {
+	for _, workers := range []int{1, 3} {
+		t.Run(fmt.Sprint("with ", workers), func(t *testing.T) {
+			w := newWorld(t, gateway.Config{Workers: workers})
+			w.ShortIO = 0
+			caller, sub, far := w.dial(), w.dial(), w.keyApartFrom("a")
+			w.Slow(w.front, w.active(far), 100*ms, 0)
+			w.inOneRound([]*conn{caller, sub, caller}, []string{"PING"}, []string{"SUBSCRIBE " + far, "SUBSCRIBE a"}, []string{"GET a"})
+			caller.expect("+PONG", "_").says("PUBLISH a 42", ":1")
+		})
+	}
+}
+
+func TestAMassOfSubscriptionsHoldsUpNoReadOfAnotherName(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	w.ShortIO = 0
+	caller, sub := w.dial().says("GET {a}result0", "_"), w.dial()
+	w.Slow(w.front, w.active("a"), 5*ms, 0)
+	commands := []string{"SUBSCRIBE {a}result0"}
+	for n := range 100 {
+		commands = append(commands, fmt.Sprintf("SUBSCRIBE {a}%0500d", n))
+	}
+	sub.send(commands...)
+	w.pass(ms)
+	w.takesAtMost(50*ms, func() { caller.says("GET {a}result0", "_", "GET {a}result1", "_") })
+}

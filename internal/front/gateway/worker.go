@@ -21,6 +21,7 @@ type worker struct {
 	touchedLinks   []*link
 	touchedClients []*client
 	heard          []heard
+	nextPoll       *poll
 
 	turns      turns
 	overload   overload
@@ -98,6 +99,7 @@ func (w *worker) EndRound() {
 		w.finishLinks()
 		w.finishClients()
 	}
+	w.startPoll()
 	if w.turns.line.waiting+len(w.turns.opened) > 0 {
 		w.turns.task.Post()
 	}

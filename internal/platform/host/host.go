@@ -103,6 +103,9 @@ const (
 	Acceptor
 )
 
+// ManyReports is the fewest sockets that a Poller's Wait reports if it leaves some out. Those are the next to be reported.
+const ManyReports = 128
+
 // Poller lets one thread serve many sockets. Only Wake may be called by other threads.
 type Poller interface {
 	// Attach takes c over, even if it fails. The caller should try a first Read

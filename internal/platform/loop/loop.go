@@ -4,6 +4,7 @@ package loop
 
 import (
 	"container/heap"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 	"example.com/baton/internal/platform/rank"
 )
 
-// Loop is one worker. Only Do, Stop, SetBatcher, Progress and Task.Post may be called by other threads.
+// Loop is one worker. Only Do, AfterInput, Stop, SetBatcher, Progress and Task.Post may be called by other threads.
 type Loop struct {
 	host   host.Host
 	poller host.Poller
@@ -20,7 +21,10 @@ type Loop struct {
 	mu     rank.Mutex[rank.Leaf]
 	queue  []*Task // each task at most once, so it is bounded by their number
 	asleep bool
+	// newWaiters become waiters just before the loop looks at its sockets.
+	newWaiters []inputWaiter
 
+	waiters     []inputWaiter
 	timers      timers
 	sockets     []*Socket // by token
 	free        []uint32
@@ -69,6 +73,7 @@ func (l *Loop) Run() {
 		round, l.queue, l.asleep = l.queue, round[:0], false
 		l.mu.Unlock()
 		round = l.claimSockets(tokens, round)
+		deferred := len(l.waiters) > 0 && len(tokens) > 0 && l.mayDeferSockets()
 		if len(l.timers) > 0 {
 			for now := l.host.Now(); len(l.timers) > 0 && l.timers[0].due <= now; {
 				round = heap.Pop(&l.timers).(*Task).claim(round)
@@ -85,6 +90,7 @@ func (l *Loop) Run() {
 		if clear(round); batcher != nil {
 			batcher.EndRound()
 		}
+		l.callWaiters(len(tokens), deferred)
 		l.progress.Add(1)
 	}
 	for _, s := range l.sockets {
@@ -117,7 +123,9 @@ func (l *Loop) claimSockets(tokens []uint32, round []*Task) []*Task {
 
 func (l *Loop) wait(tokens []uint32) []uint32 {
 	l.mu.Lock()
-	idle := len(l.queue) == 0
+	l.waiters = append(l.waiters, l.newWaiters...)
+	l.newWaiters = slices.Delete(l.newWaiters, 0, len(l.newWaiters))
+	idle := len(l.queue)+len(l.waiters) == 0
 	l.asleep = idle
 	l.mu.Unlock()
 	switch {

@@ -67,6 +67,7 @@ type Socket struct {
 	ignored  uint8 // events while it was, since it last needed one. It is hushed at hushEvents.
 	in       []byte
 	taken    int
+	offset   int64
 	// spent is a large buffer that has all been taken. If it was needed, guess is then its size,
 	// to which the next message that outgrows a buffer goes in one step.
 	spent []byte
@@ -242,6 +243,9 @@ func (s *Socket) Expect(bytes int) { s.expected, s.foretold = bytes, true }
 // Input is what has been read and not yet taken.
 func (s *Socket) Input() []byte { return s.in[s.taken:] }
 
+// Offset is how many bytes have been taken in all.
+func (s *Socket) Offset() int64 { return s.offset }
+
 // Buffered counts Input and what has been read ahead.
 func (s *Socket) Buffered() int {
 	bytes := len(s.Input())
@@ -262,7 +266,7 @@ func (s *Socket) Peek(limit int) []byte {
 
 // Take drops the first n bytes of Input. They stay in place until the next Fill.
 func (s *Socket) Take(n int) {
-	s.taken, s.expected = s.taken+n, 0
+	s.taken, s.offset, s.expected = s.taken+n, s.offset+int64(n), 0
 	if rest := s.Input(); cap(s.in) > s.KeptBytes() && len(rest) == 0 {
 		if s.guess = 0; len(s.in) > s.KeptBytes() && !s.foretold {
 			s.guess = min(cap(s.in), maxGuessBytes)
