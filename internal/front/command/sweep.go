@@ -65,7 +65,7 @@ func (w *walk) Bytes() int           { return 0 }
 func (w *walk) Request() []string    { return nil }
 func (w *walk) Merge([]byte) bool    { return false }
 
-func (w *walk) Awaited(store.Held) store.Held { return nil }
+func (w *walk) Awaited(held store.Held) store.Held { return held }
 
 func (w *walk) Confine(p record.PartitionID) { w.at, w.left, w.confined = int(p), 1, true }
 
@@ -109,6 +109,9 @@ func flushAll(c *Call) Sweeper {
 }
 
 func isFlushMode(arg []byte) bool { return Is(arg, "sync") || Is(arg, "async") }
+
+// Awaited is nothing, since Clear itself waits for every loan.
+func (*flusher) Awaited(store.Held) store.Held { return nil }
 
 func (*flusher) Step(tx *store.Tx)       { tx.Clear() }
 func (*flusher) Request() []string       { return []string{"FLUSHALL"} }

@@ -30,6 +30,15 @@ func TestAScanFollowsTheLoansThatAreOpenAtItsStart(t *testing.T) {
 	}
 }
 
+func TestACountAndARandomKeyFollowTheLoansThatAreOpen(t *testing.T) {
+	w := newLoanWorld(t)
+	w.c.says("SET "+w.far+" 1", "+OK")
+	w.lend("MULTI", "DEL a", "DEL "+w.far, "EXEC")
+	count, pick := w.dial().send("DBSIZE"), w.atLender().send("RANDOMKEY")
+	count.expect(":0")
+	pick.expect("_")
+}
+
 func TestAFlushOfAnEmptyPartitionWaitsForALoan(t *testing.T) {
 	w := newLoanWorld(t)
 	w.lend("MULTI", "INCR a", "INCR "+w.far, "EXEC")
