@@ -14,4 +14,4 @@
 
 The fault runner caught it in its first run with late refills, of `--faults slow-epoch --clients 100 --gateways 0 --duration 30s`. Without them, and with one disk far slower than the rest, two runs had missed it.
 
-**Test.** `go run ./internal/testing/planted refill-undoes-the-tail`.
+**Test.** `go run ./internal/testing/planted refill-undoes-the-tail`. Both faults are among the runner's defaults, and `scripts/test --all` also runs them alone. `TestOnSaleThroughAGatewayHidesAKillAFreezeAndAStalledDisk` stalls a disk under the on-sale.

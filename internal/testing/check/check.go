@@ -37,6 +37,8 @@ type Options struct {
 	ClockDrift float64
 	// HistoryAge is the nodes' limit on the age of history, if they have one.
 	HistoryAge time.Duration
+	// SlowestWrite is how long the machines can keep a write waiting with no fault. A timeout within that needs no outage.
+	SlowestWrite time.Duration
 }
 
 // Revival is the end of an old copy's log, which a later active had abandoned. When a forced recovery has only that copy,
@@ -142,9 +144,11 @@ func (k *checker) judge(s *survey) Report {
 	if !k.learnSetting(s) {
 		return k.report
 	}
+	k.openInquests(s.doubts)
 	for c := range k.shelves.all(shelf{topic: ofRecord}) {
 		k.sort(c)
 	}
+	k.checkCauses()
 	k.checkTrims()
 	k.checkSweeps()
 	k.checkMessages()
@@ -185,6 +189,7 @@ func (k *checker) checkPartition(id int) {
 	k.checkOrder(p)
 	k.checkLingering(p)
 	for _, tag := range slices.Sorted(maps.Keys(p.groups)) {
+		k.addFlushes(p, tag)
 		k.checkGroup(p, tag)
 	}
 	for _, name := range slices.Sorted(maps.Keys(p.named)) {

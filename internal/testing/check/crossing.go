@@ -173,7 +173,7 @@ func (c *call) marksPart(arg string) bool {
 
 // noteCrossings keeps what checkCrossings needs of a partition.
 func (k *checker) noteCrossings(p *partition) {
-	if len(k.crossings.all) == 0 {
+	if len(k.crossings.all)+len(k.sweeps.censuses)+len(k.sweeps.tallies) == 0 {
 		return
 	}
 	var shown []shownPart
@@ -196,7 +196,12 @@ func (k *checker) noteCrossings(p *partition) {
 	k.noteSightings(p, shown)
 	for _, tag := range slices.Sorted(maps.Keys(p.groups)) {
 		if !slices.ContainsFunc(p.groups[tag], func(c *call) bool { return !k.afterLoss(c) }) {
-			k.crossings.order.addGroup(p, tag)
+			named := firstNamed(p.groups[tag])
+			keys := slices.Sorted(maps.Keys(named))
+			versions := k.crossings.order.addGroup(p, tag, keys)
+			for _, key := range keys {
+				k.checkSwept(key, versions[key], named[key])
+			}
 		}
 	}
 }
@@ -206,6 +211,7 @@ func (k *checker) checkCrossings() {
 	k.checkAllOrNone()
 	k.checkParts()
 	k.checkSerial()
+	k.checkTallies()
 }
 
 // checkAllOrNone requires that a crossing which is in one group's stream is in those of all that it writes. Only this rule

@@ -22,6 +22,7 @@ type gateways struct {
 	calms    []*call
 	stalls   []*call
 
+	inquests []*inquest
 	backlogs map[connID]backlog
 	doubts   map[connID][]doubt
 	// served has, for a gateway and the end of each of its faults, the first answer to a call that was sent after that.
@@ -74,14 +75,19 @@ const (
 // the gateway's timeout, and a tenth more if it had to wait to start.
 func (k *checker) allowedFor(c *call, until int64) int64 {
 	timeout := k.gateways.timeouts[c.Node]
-	allowed := timeout + tripTime + int64(k.ClockDrift*float64(timeout+blocksFor(c)))
-	for _, stall := range k.gateways.stalls {
-		allowed += max(0, min(stall.got, c.got)-max(stall.sent, c.sent))
-	}
+	allowed := timeout + tripTime + int64(k.ClockDrift*float64(timeout+blocksFor(c))) + k.stalledFor(c)
 	if blocksFor(c) > 0 || c.Got-until > allowed && (k.mayLackMap(c.Node, until) || k.followsDoubt(c)) {
 		allowed += timeout / 10
 	}
 	return allowed
+}
+
+// stalledFor is how long a call's machine was too busy to run it.
+func (k *checker) stalledFor(c *call) (total int64) {
+	for _, stall := range k.gateways.stalls {
+		total += max(0, min(stall.got, c.got)-max(stall.sent, c.sent))
+	}
+	return total
 }
 
 // mayLackMap reports that a gateway had served nothing by some time, since it was started or last had a fault.

@@ -34,6 +34,8 @@ func TestGatewayRules(t *testing.T) {
 		return with(fault(1000, 7100), func(e *check.Event) { e.Nodes, e.Draining = []string{"g:1"}, draining })
 	}
 	outage := fault(1050, 1500)
+	nodeDown, bystander := with(fault(50, 5000), func(e *check.Event) { e.Nodes = []string{"a:1"} }), callAt("y", 500, "INCR {n}m", int64(1))
+	idLost := relayed("x", 100, 1000, "INCR n", check.Error{Text: "UNKNOWN The cluster has been restored or recovered"})
 	popAt3 := relayed("x", 3000, 7000, "BLPOP q 1", []any{"q", "<1>"})
 	refusedAround3 := relayed("y", 2200, 1000, "INCR {q}n", unavailable)
 	mset := relayed("x", 100, 10, "MSET a <1> {a}b <1> c <2>", "OK")
@@ -51,6 +53,9 @@ func TestGatewayRules(t *testing.T) {
 	set := func(source, key string, took int64, reply any) check.Event {
 		return with(relayed(source, 100, took, "SET "+key+" <"+key+">", reply), func(e *check.Event) { e.Mark = "<" + key + ">" })
 	}
+	afterBoth := func(command string, reply any) []check.Event {
+		return streamed(set("x", "a", 10, "OK"), set("x", "b", 10, "OK"), relayed("x", 200, 10, command, reply))
+	}
 	for name, c := range map[string]struct {
 		events []check.Event
 		want   check.Rule
@@ -58,11 +63,11 @@ func TestGatewayRules(t *testing.T) {
 		"a write counts once":  {[]check.Event{incr, relayed("y", 200, 10, "GET n", "1")}, ""},
 		"a write counts twice": {[]check.Event{incr, relayed("y", 200, 10, "GET n", "2")}, check.RuleOnce},
 
-		"a write in doubt lands late": {[]check.Event{doubt, relayed("y", 2000, 10, "GET n", nil), relayed("y", 3000, 10, "GET n", "1")}, ""},
+		"a write in doubt lands late": {[]check.Event{outage, doubt, relayed("y", 2000, 10, "GET n", nil), relayed("y", 3000, 10, "GET n", "1")}, ""},
 		"it lands after its connection's read": {
-			[]check.Event{doubt, relayed("x", 2000, 10, "GET n", nil), relayed("y", 3000, 10, "GET n", "1")}, check.RuleDoubt,
+			[]check.Event{outage, doubt, relayed("x", 2000, 10, "GET n", nil), relayed("y", 3000, 10, "GET n", "1")}, check.RuleDoubt,
 		},
-		"it lands after its write to another slot": {streamed(set("x", "b", 1000, unknown), set("x", "a", 1000, "OK")), check.RuleDoubt},
+		"it lands after its write to another slot": {streamed(outage, set("x", "b", 1000, unknown), set("x", "a", 1000, "OK")), check.RuleDoubt},
 		"an unavailable write lands":               {[]check.Event{relayed("x", 100, 1000, "INCR n", unavailable), relayed("y", 2000, 10, "GET n", "1")}, check.RuleRefused},
 
 		"a read sees an earlier write to another slot": {streamed(set("y", "a", 10, "OK"), relayed("x", 100, 10, "GET a", "<a>"), set("x", "b", 10, "OK")), ""},
@@ -73,7 +78,19 @@ func TestGatewayRules(t *testing.T) {
 			streamed(set("y", "a", 10, "OK"), set("x", "b", 10, "OK"), relayed("x", 100, 10, "GET a", nil)), check.RulePipeline,
 		},
 
-		"a timeout in a calm":              {[]check.Event{calm, doubt}, check.RuleAnswered},
+		"doubt with no fault":            {[]check.Event{doubt}, check.RuleCause},
+		"it comes long after one":        {[]check.Event{outage, relayed("x", 6000, 1000, "INCR n", unknown)}, check.RuleCause},
+		"its partition serves others":    {[]check.Event{nodeDown, doubt, bystander}, check.RuleCause},
+		"it does so only at the end":     {[]check.Event{nodeDown, doubt, callAt("y", 1000, "INCR {n}m", int64(1))}, ""},
+		"it does so between two faults":  {[]check.Event{nodeDown, doubt, bystander, outage}, ""},
+		"it does so while links are cut": {[]check.Event{fault(50, 5000), doubt, bystander}, ""},
+		"an id is lost in a recovery":    {[]check.Event{{Kind: check.KindLoss, Source: "x", Sent: 2e9, Got: 2e9}, idLost}, ""},
+		"it is lost without one":         {[]check.Event{nodeDown, idLost}, check.RuleCause},
+		"a message's doubt with no fault": {[]check.Event{with(relayed("x", 100, 1000, "PUBLISH news <1>", unknown), func(e *check.Event) {
+			e.Kind, e.Note = check.KindPublish, "news"
+		})}, check.RuleCause},
+
+		"a timeout in a calm":              {[]check.Event{calm, outage, doubt}, check.RuleAnswered},
 		"an error before the timeout":      {[]check.Event{relayed("x", 100, 500, "GET n", unavailable)}, check.RuleAnswered},
 		"an answer long after it":          {[]check.Event{relayed("x", 100, 1200, "GET n", nil)}, check.RulePrompt},
 		"it is a tenth late, with no map":  {[]check.Event{relayed("x", 100, 1100, "GET n", nil)}, ""},
@@ -120,12 +137,21 @@ func TestGatewayRules(t *testing.T) {
 		"its gateway has stopped in vain": {[]check.Event{ofGateway(true), relayed("x", 100, 6900, "BLPOP q 1", unknown)}, ""},
 		"it has only begun to stop":       {[]check.Event{ofGateway(true), relayed("x", 100, 2000, "BLPOP q 1", unknown)}, check.RuleAnswered},
 		"it was paused":                   {[]check.Event{ofGateway(false), relayed("x", 100, 6900, "BLPOP q 1", unknown)}, check.RuleAnswered},
-		"it is given up":                  {[]check.Event{relayed("x", 100, 2000, "BLPOP q 1", unknown)}, check.RuleAnswered},
+		"it is given up":                  {[]check.Event{outage, relayed("x", 100, 2000, "BLPOP q 1", unknown)}, check.RuleAnswered},
 
 		"keys of several slots":        {[]check.Event{mset, relayed("y", 200, 10, "DEL c d", int64(1)), relayed("y", 300, 10, "MGET c a", []any{nil, "<1>"})}, ""},
 		"values in the wrong order":    {[]check.Event{mset, relayed("y", 200, 10, "MGET c a", []any{"<1>", "<2>"})}, check.RuleLinearizable},
 		"one slot's keys seen in part": {[]check.Event{mset, relayed("y", 100, 10, "MGET a {a}b", []any{"<1>", nil})}, check.RuleLinearizable},
 		"a sum that is too large":      {[]check.Event{mset, relayed("y", 200, 10, "EXISTS a c", int64(3))}, check.RuleReply},
+
+		"a flush deletes a key":  {[]check.Event{incr, relayed("y", 200, 10, "FLUSHALL", "OK"), relayed("x", 300, 10, "GET n", nil)}, ""},
+		"it leaves one":          {[]check.Event{callAt("x", 100, "INCR n", int64(1)), relayed("y", 200, 10, "FLUSHALL", "OK"), callAt("x", 300, "GET n", "1")}, check.RuleLinearizable},
+		"it deletes a later one": {[]check.Event{relayed("y", 50, 10, "FLUSHALL", "OK"), incr, relayed("x", 300, 10, "GET n", nil)}, check.RuleLinearizable},
+		"all keys are listed":    {afterBoth("KEYS *", []any{"a", "b"}), ""},
+		"one is left out":        {afterBoth("KEYS *", []any{"a"}), check.RuleScan},
+		"all keys are counted":   {afterBoth("DBSIZE", int64(2)), ""},
+		"too few are":            {afterBoth("DBSIZE", int64(1)), check.RuleScan},
+		"too many are":           {afterBoth("DBSIZE", int64(3)), check.RuleScan},
 
 		"a scan finds a counter": {[]check.Event{incr, scan(200, "0", "7", "n"), scan(300, "7", "0")}, ""},
 		"it misses one":          {[]check.Event{incr, scan(200, "0", "7"), scan(300, "7", "0")}, check.RuleScan},

@@ -30,6 +30,8 @@ type step struct {
 	seq   int64
 	after keyspace
 	first *call // the first call to show it; nil in the endless gap
+	// unlogged is a time at which it was not yet in the log. A crossing's part may have taken effect by then.
+	unlogged int64
 
 	expired string   // the key, if this is an expiry
 	fields  []string // of that key, if only they expire
@@ -151,10 +153,10 @@ func (k *checker) replay(p *partition) {
 			k.compareSnapshot(p, snapshots[0], groups, seq)
 		}
 		if changes := p.transaction(seq + 1); changes != nil {
-			k.applyTransaction(p, groups, changes)
 			for _, c := range changes {
 				reached = max(reached, k.noteMarks(p, c, c.Value))
 			}
+			k.applyTransaction(p, groups, changes, reached)
 			seq += int64(len(changes))
 			continue
 		}
@@ -211,7 +213,7 @@ func eachMark(value any, visit func(mark string)) {
 	}
 }
 
-func (k *checker) applyTransaction(p *partition, groups map[string]keyspace, changes []*logged) {
+func (k *checker) applyTransaction(p *partition, groups map[string]keyspace, changes []*logged, unlogged int64) {
 	first := changes[0].first
 	k.report.Changes += len(changes)
 	var touched []string
@@ -224,7 +226,7 @@ func (k *checker) applyTransaction(p *partition, groups map[string]keyspace, cha
 			continue
 		}
 		if c.Op == "clear" {
-			touched = slices.Collect(maps.Keys(groups))
+			touched = slices.DeleteFunc(slices.Collect(maps.Keys(groups)), func(tag string) bool { return len(groups[tag]) == 0 })
 			clear(groups)
 			continue
 		}
@@ -245,10 +247,10 @@ func (k *checker) applyTransaction(p *partition, groups map[string]keyspace, cha
 			// A command may log the expiry of a key that it finds due, among its own
 			// changes. That is as if the key had expired just before the command.
 			k.report.Expiries++
-			p.steps[tag] = append(p.steps[tag], step{seq: c.Seq, first: first, expired: c.Key})
+			p.steps[tag] = append(p.steps[tag], step{seq: c.Seq, first: first, unlogged: unlogged, expired: c.Key})
 		case c.Op == "expire-fields":
 			k.report.Expiries++
-			p.steps[tag] = append(p.steps[tag], step{seq: c.Seq, first: first, expired: c.Key, fields: fieldsOf(c.Change)})
+			p.steps[tag] = append(p.steps[tag], step{seq: c.Seq, first: first, unlogged: unlogged, expired: c.Key, fields: fieldsOf(c.Change)})
 			if emptied = !after.get(c.Key).exists(); emptied && c.Last {
 				k.violate(RuleReplay, "partition %d: no delete follows %+v", p.id, c.Change).by(c.first)
 			}
@@ -258,7 +260,7 @@ func (k *checker) applyTransaction(p *partition, groups map[string]keyspace, cha
 	}
 	for _, tag := range touched {
 		if p.groups[tag] != nil { // only calls need a guide, and each step of a set that only grows is a copy of it
-			p.steps[tag] = append(p.steps[tag], step{seq: changes[len(changes)-1].Seq, first: first, after: groups[tag]})
+			p.steps[tag] = append(p.steps[tag], step{seq: changes[len(changes)-1].Seq, first: first, unlogged: unlogged, after: groups[tag]})
 		}
 	}
 }

@@ -70,10 +70,11 @@ func (k *checker) outlastedDrain(pop *call) bool {
 	})
 }
 
+const errForgotten = "UNKNOWN The write ran, but its reply is older than history-age allows"
+
 // outlastedItsReply reports that a pop was told of a reply that is no longer kept, and had waited long enough for that.
 func (k *checker) outlastedItsReply(pop *call) bool {
-	const forgotten = "UNKNOWN The write ran, but its reply is older than history-age allows"
-	return k.HistoryAge != 0 && pop.Got-pop.Sent >= int64(k.HistoryAge/2) && pop.Reply == any(Error{Text: forgotten})
+	return k.HistoryAge != 0 && pop.Got-pop.Sent >= int64(k.HistoryAge/2) && pop.Reply == any(Error{Text: errForgotten})
 }
 
 // surelyEmpty reports that a pop's key had no element from its sending until a time.

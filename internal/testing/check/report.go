@@ -34,6 +34,7 @@ const (
 	RuleOnce         Rule = "P8 once"          // a write through a gateway takes effect at most once
 	RuleDoubt        Rule = "P8 doubt"         // one that is answered UNKNOWN does so before its connection's later calls, or never
 	RuleAnswered     Rule = "P8 answered"      // a gateway hides a short fault, and never gives up before its timeout
+	RuleCause        Rule = "P8 cause"         // it answers UNKNOWN only for an outage that long, a loss or history-age
 	RulePrompt       Rule = "P8 prompt"        // a gateway answers by its timeout
 	RuleScan         Rule = "P8 scan"          // a sweep of the cluster misses no key, and invents none
 	RuleMessageHeard Rule = "P9 heard"         // a subscriber misses no message or expiry, and a gateway keeps it through a failover
@@ -105,6 +106,8 @@ type Report struct {
 	// What was checked.
 	Answered, Refused, Doubtful                int // calls
 	Relayed, Calm, Sweeps                      int // calls through a gateway, those of them that had to succeed, and whole sweeps
+	Unknown                                    int // answers of gateways, each of which needs a cause
+	Flushes                                    int
 	Crossings                                  int // atomic calls across slots
 	Groups, Streams, Ends, Rollbacks, Branches int
 	Changes, Expiries, Snapshots               int
@@ -130,10 +133,13 @@ func (r Report) String() string {
 	}
 	fmt.Fprintf(&b, "calls: %d answered, %d refused, %d in doubt, on %d groups\n", r.Answered, r.Refused, r.Doubtful, r.Groups)
 	if r.Relayed > 0 {
-		fmt.Fprintf(&b, "gateways: %d calls, %d of them while faults had to be hidden, and %d whole sweeps\n", r.Relayed, r.Calm, r.Sweeps)
+		fmt.Fprintf(&b, "gateways: %d calls, %d of them while faults had to be hidden, %d answered UNKNOWN, and %d whole sweeps\n", r.Relayed, r.Calm, r.Unknown, r.Sweeps)
 	}
 	if r.Crossings > 0 {
 		fmt.Fprintf(&b, "transactions across slots: %d\n", r.Crossings)
+	}
+	if r.Flushes > 0 {
+		fmt.Fprintf(&b, "flushes: %d\n", r.Flushes)
 	}
 	if r.Subscriptions > 0 {
 		fmt.Fprintf(&b, "messages: %d heard by %d subscriptions, of which %d were cut short\n", r.Heard, r.Subscriptions, r.Dropped)

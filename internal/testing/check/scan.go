@@ -6,12 +6,18 @@ import (
 	"slices"
 )
 
-func sweeps(c *call) bool { return c.Relayed && (c.args()[0] == "SCAN" || c.args()[0] == "KEYS") }
+func sweeps(c *call) bool {
+	return c.Relayed && slices.Contains([]string{"SCAN", "KEYS", "DBSIZE"}, c.args()[0])
+}
 
 // sweepFacts is what the rest of the record says of the keys that sweeps find.
 type sweepFacts struct {
 	named   map[string]int64 // when the first call was sent that names each found key, or forever
 	counted map[string]*call // the first INCR of each counter that was answered
+
+	flushes  []*call
+	censuses []*census
+	tallies  []*tally
 }
 
 func (f sweepFacts) noteFound(c *call) {
@@ -36,23 +42,31 @@ func (k *checker) noteNamed(c *call) {
 }
 
 // checkSweeps requires each finished SCAN or KEYS to give every counter that existed when it began, and no key
-// that nobody had written. A workload never deletes a counter. One caller's SCAN may go on through any gateway.
+// that nobody had written. Only a flush deletes a counter. One caller's SCAN may go on through any gateway.
 func (k *checker) checkSweeps() {
 	named, counted := k.sweeps.named, k.sweeps.counted
 	counters := slices.Sorted(maps.Keys(counted))
-	type sweep struct {
-		first *call
-		keys  map[string]bool
+	if len(k.sweeps.flushes) > 0 {
+		counters = nil // checkSwept judges them, as it does all keys
 	}
-	open := map[[2]string]*sweep{}
+	open := map[[2]string]*census{}
 	for c := range k.shelves.all(shelf{topic: ofSweeps}) {
 		if c.Fate != answered {
+			continue
+		}
+		switch c.args()[0] {
+		case "DBSIZE":
+			k.sweeps.tallies = append(k.sweeps.tallies, &tally{call: c})
+			continue
+		case "FLUSHALL":
+			k.report.Flushes++
+			k.sweeps.censuses = append(k.sweeps.censuses, &census{first: c, last: c, pattern: "*"})
 			continue
 		}
 		who := [2]string{c.Source, c.Who}
 		pattern, keys, last, ok := parseSweep(c)
 		if c.args()[0] == "KEYS" || c.args()[1] == "0" {
-			open[who] = &sweep{c, map[string]bool{}}
+			open[who] = &census{first: c, pattern: pattern, keys: map[string]bool{}}
 		}
 		s := open[who]
 		if !ok || s == nil {
@@ -69,6 +83,7 @@ func (k *checker) checkSweeps() {
 			continue
 		}
 		k.report.Sweeps++
+		s.last, k.sweeps.censuses = c, append(k.sweeps.censuses, s)
 		for _, key := range counters {
 			if counted[key].got < s.first.sent && matches(pattern, key) && !s.keys[key] {
 				k.violate(RuleScan, "a sweep missed %q, which existed all the time", key).by(counted[key], s.first, c)

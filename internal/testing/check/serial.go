@@ -22,6 +22,10 @@ type version struct {
 	writer  moment // noMoment for the first, in which the key is missing
 	unknown bool   // a gap: it may have been anything
 	from    int64  // no call that was answered before this saw it
+
+	// These two are for sweeps.
+	byExpiry bool
+	unlogged int64
 }
 
 // precedence is the graph of a whole record's moments.
@@ -76,7 +80,7 @@ func (k *checker) checkSerial() {
 	k.violate(RuleSerial, "each of these calls must come before the next, and the last before the first, by way of the changes %q", others).by(calls...)
 }
 
-func (g *precedence) addGroup(p *partition, tag string) {
+func (g *precedence) addGroup(p *partition, tag string, keys []string) map[string][]version {
 	g.ofCall = map[*call]moment{}
 	defer clear(g.ofCall)
 	writers := map[int64]*call{} // by the last sequence of their transactions
@@ -85,11 +89,10 @@ func (g *precedence) addGroup(p *partition, tag string) {
 		if change := p.marks[c.Mark]; change != nil && change.Seq > 0 {
 			writers[change.Seq+int64(len(p.transaction(change.Seq)))-1] = c
 		}
-		for key := range commandsByKey(c) {
-			versions[key] = []version{{entry: entry{key: key}}}
-		}
 	}
-	keys := slices.Sorted(maps.Keys(versions))
+	for _, key := range keys {
+		versions[key] = []version{{entry: entry{key: key}}}
+	}
 	var state keyspace
 	for _, s := range p.guide(tag) {
 		state = s.appliedTo(state)
@@ -104,6 +107,7 @@ func (g *precedence) addGroup(p *partition, tag string) {
 			g.place(c, byKey[key], versions[key])
 		}
 	}
+	return versions
 }
 
 // addStep adds a version of each key that a step has changed. Its writer may be unknown.
@@ -133,7 +137,7 @@ func (g *precedence) addStep(p *partition, s step, writer *call, keys []string, 
 		if last.writer != noMoment {
 			g.link(last.writer, m)
 		}
-		versions[key] = append(versions[key], version{state.get(key), m, s.gap, max(g.at(m).from, s.notBefore)})
+		versions[key] = append(versions[key], version{state.get(key), m, s.gap, max(g.at(m).from, s.notBefore), s.expired != "", s.unlogged})
 	}
 }
 
@@ -173,19 +177,30 @@ func (g *precedence) place(c *call, use keyUse, versions []version) {
 	if slices.ContainsFunc(versions, func(v version) bool { return v.writer == m }) {
 		return
 	}
+	first, last := g.fitting(versions, c.sent, c.got, func(i int) bool { return use.fits(versions[i]) })
+	g.between(m, versions, first, last)
+}
+
+// fitting returns the first and last versions that fit, of those that a call may have seen. Both are -1 if none does.
+func (g *precedence) fitting(versions []version, sent, got int64, fits func(i int) bool) (first, last int) {
 	oldest := len(versions) - 1 // those before it were gone when the call was sent
-	for oldest > 0 && g.at(versions[oldest].writer).by >= c.sent {
+	for oldest > 0 && g.at(versions[oldest].writer).by >= sent {
 		oldest--
 	}
-	first, last := -1, -1
-	for i := oldest; i < len(versions) && (i == 0 || versions[i].from <= c.got); i++ {
-		if !use.fits(versions[i]) {
+	first, last = -1, -1
+	for i := oldest; i < len(versions) && (i == 0 || versions[i].from <= got); i++ {
+		if !fits(i) {
 			continue
 		}
 		if last = i; first < 0 {
 			first = i
 		}
 	}
+	return first, last
+}
+
+// between puts a moment after the first of some versions, and before the successor of the last.
+func (g *precedence) between(m moment, versions []version, first, last int) {
 	if first > 0 {
 		g.link(versions[first].writer, m)
 	}

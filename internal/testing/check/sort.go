@@ -6,6 +6,7 @@ import "slices"
 // and puts it on the shelves where it is judged.
 func (k *checker) sort(c *call) {
 	if c = k.timed(c); c.Kind != KindCall {
+		k.testifyOfMessage(c)
 		k.shelves.put(shelf{topic: ofMessages}, c)
 		return
 	}
@@ -21,6 +22,9 @@ func (k *checker) sort(c *call) {
 	case isStreamCall(c):
 		k.checkTimely(c)
 		k.sortStreamCall(c)
+	case flushes(c):
+		k.noteFlush(c)
+		fallthrough
 	case sweeps(c):
 		k.shelves.put(shelf{topic: ofSweeps}, c)
 	case spansSlots(c):
@@ -91,7 +95,7 @@ func (k *checker) sortCommand(c *call, parts []*call) {
 			continue
 		}
 		id := PartitionOf(tag, k.count)
-		if part != c {
+		if k.testify(c, id); part != c {
 			c.Role, part.Role = divided, portion
 		}
 		if part != c && !slices.Contains(told, id) {

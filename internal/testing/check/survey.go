@@ -10,6 +10,7 @@ type survey struct {
 	events  int
 	setting []*call         // all but the calls and messages
 	layouts []*call         // each CHANGES.INFO
+	doubts  []*call         // those answered UNKNOWN
 	sources map[string]bool // and whether each made calls
 }
 
@@ -26,6 +27,9 @@ func (k *checker) read(s *survey, e *Event) {
 		return
 	}
 	k.shelves.put(shelf{topic: ofRecord}, c)
+	if c.hasCommands() && Code(c.Reply) == "UNKNOWN" {
+		s.doubts = append(s.doubts, c)
+	}
 	if e.Kind != KindCall || !c.hasCommands() || !c.Answered() {
 		return
 	}

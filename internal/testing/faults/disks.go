@@ -2,10 +2,8 @@ package faults
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -13,31 +11,35 @@ import (
 	"example.com/baton/internal/testing/testcluster"
 )
 
+// kinds returns those that were asked for, or else all that the run's program can have.
+func (o Options) kinds() []Kind {
+	switch {
+	case len(o.Kinds) > 0:
+		return o.Kinds
+	case o.Cluster.Binary != "" || o.choosesBuild():
+		return outsideKinds()
+	}
+	return Kinds()
+}
+
+func (o Options) choosesBuild() bool { return o.Mixed != "" || o.Cluster.Race || o.Cluster.Tags != "" }
+
 // plant builds the program that the run's faults need, unless it has been given one.
 func (r *run) plant(ctx context.Context) error {
-	needed := slices.ContainsFunc(r.Kinds, func(k Kind) bool { return slices.Contains(PlantedKinds(), k) })
+	needed := slices.ContainsFunc(r.kinds(), func(k Kind) bool { return slices.Contains(PlantedKinds(), k) })
 	switch {
 	case !needed || r.Cluster.Binary != "":
 		return nil
-	case r.Mixed != "" || r.Cluster.Race || r.Cluster.Tags != "":
+	case r.choosesBuild():
 		return fmt.Errorf("the faults %v need a build of their own", PlantedKinds())
 	}
 	r.Cluster.Binary = filepath.Join(r.Cluster.Dir, "baton")
-	return testcluster.BuildPlanted(ctx, r.Cluster.Binary, "slow-disk", "late-refills", "low-thresholds")
+	return testcluster.BuildPlanted(ctx, r.Cluster.Binary, testcluster.SlowDisk, "late-refills", "low-thresholds")
 }
 
-// withSlowDisks makes each sync of some nodes take so long, until meanwhile returns.
-func (r *run) withSlowDisks(f fault, nodes []int, each time.Duration, meanwhile func() error) (err error) {
+func (r *run) withSlowDisks(f fault, nodes []int, each time.Duration, meanwhile func() error) error {
 	defer r.begin(f, nodes, fmt.Sprintf(" with syncs of %v", each.Round(time.Millisecond)))()
-	suffix := fmt.Sprint(".slow-", f.seed)
-	for _, n := range r.nodes(nodes) {
-		err = errors.Join(err, os.Symlink(each.String(), n.Dir+suffix))
-	}
-	err = errors.Join(err, meanwhile())
-	for _, n := range r.nodes(nodes) {
-		err = errors.Join(err, os.Remove(n.Dir+suffix))
-	}
-	return err
+	return testcluster.WithSlowDisks(r.nodes(nodes), each, meanwhile)
 }
 
 // slowEpoch starts refills in epochs that are late to open. One slow disk would only be dropped from its sets.

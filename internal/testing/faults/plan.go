@@ -32,8 +32,11 @@ const (
 // PlantedKinds lists those that need a program with planted faults.
 func PlantedKinds() []Kind { return []Kind{StallDisk, SlowEpoch} }
 
-// Kinds lists the others.
-func Kinds() []Kind {
+// Kinds lists them all.
+func Kinds() []Kind { return append(outsideKinds(), PlantedKinds()...) }
+
+// outsideKinds lists those that can be done to any program.
+func outsideKinds() []Kind {
 	return []Kind{Kill, Terminate, Freeze, Isolate, Cut, Split, Move, Drain, Rebalance, KillAll, Wipe, OldDisk, Corrupt}
 }
 
@@ -65,7 +68,7 @@ type planner struct {
 
 func newPlanner(seed uint64, kinds []Kind, nodes int) (*planner, error) {
 	for _, kind := range kinds {
-		if all := append(Kinds(), PlantedKinds()...); !slices.Contains(all, kind) {
+		if all := Kinds(); !slices.Contains(all, kind) {
 			return nil, fmt.Errorf("there is no fault %q: choose from %v", kind, all)
 		}
 	}

@@ -30,7 +30,7 @@ type Options struct {
 	Gateways int             // each has clients and faults of its own
 	Mixed    string          // an earlier release: nodes and gateways change between it and this one at each start
 	Seed     uint64
-	Kinds    []Kind
+	Kinds    []Kind        // none stands for all that the program can have
 	Duration time.Duration // no fault starts later
 	Patience time.Duration // how long a healed cluster may take to be healthy
 	Logf     func(format string, args ...any)
@@ -66,7 +66,7 @@ func RecordTrims(record *check.Recorder, cluster *testcluster.Cluster) {
 // The error says what the run itself saw go wrong, such as a node that crashed
 // or a cluster that stayed unhealthy. There may be a record to check all the same.
 func Run(ctx context.Context, options Options) (_ []check.Event, err error) {
-	plan, err := newPlanner(options.Seed, options.Kinds, options.Cluster.Nodes)
+	plan, err := newPlanner(options.Seed, options.kinds(), options.Cluster.Nodes)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +87,7 @@ func Run(ctx context.Context, options Options) (_ []check.Event, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, r.cluster.Close(), os.RemoveAll(r.images())) }()
-	r.Workload.Addrs, r.Workload.Messages = r.cluster.Addrs(), true
+	r.Workload.Addrs, r.Workload.Messages = r.cluster.Addrs(), !r.Workload.Sweeps
 	r.Workload.Crossings = r.Cluster.Level != format.Level3
 	r.record.Watch(r.Workload.Addrs...)
 	if err := r.startGateways(ctx); err != nil {

@@ -33,8 +33,26 @@ var _ = area([]bug{
 	// A flush waits for the loans that it finds.
 	{
 		name: "flush-passes-a-loan", test: "front/gateway.TestAFlushAndAPopWaitForALoan",
-		family: "transactions", symptom: "P10|P6|P5|P8", odds: unseen,
+		family: "sweeps", symptom: "P10|P6|P2 replay|P1 streamed",
 		edits: []edit{{"storage/store/loans.go", "tx.met = tx.Held.Newest(^record.Index(0))", ""}},
+	},
+	// So it does in an empty partition.
+	{
+		name: "flush-passes-a-loan-of-new-keys", test: "front/gateway.TestAFlushOfAnEmptyPartitionWaitsForALoan",
+		family: "sweeps", symptom: "P10 serial",
+		edits: []edit{{"storage/store/tx.go", "if !tx.replaying {\n\t\ttx.meetAll()", "if !tx.replaying && s.Len() > 0 {\ntx.meetAll()"}},
+	},
+	// A scan shows a due key that is on loan.
+	{
+		name:   "scan-hides-a-lent-key",
+		family: "sweeps", symptom: "P8 scan",
+		edits: []edit{{"storage/store/scan.go", "case tx.isLent(v.entry.key()):", "case false:"}, {"front/command/scan.go", "if s.cursor != 0 || held == nil {", "if true {"}},
+	},
+	// A count waits for the loans that are open.
+	{
+		name: "count-passes-a-loan", test: "front/gateway.TestACountAndARandomKeyFollowTheLoansThatAreOpen",
+		family: "sweeps", symptom: "P8 scan",
+		edits: []edit{{"front/command/sweep.go", "store.Held { return held }", "store.Held { return nil }"}},
 	},
 	// A read across partitions confirms that its lenders' keys have not changed.
 	{
@@ -43,7 +61,8 @@ var _ = area([]bug{
 	},
 	// A scan waits for the loans that are open at its start.
 	{
-		name: "scan-passes-a-loan", test: "front/gateway.TestRandomHistoriesOfTransactionsWithSweepsFlushesAndShortLives", odds: unseen,
+		name: "scan-passes-a-loan", test: "front/gateway.TestRandomHistoriesOfTransactionsWithSweepsFlushesAndShortLives",
+		family: "sweeps", symptom: "P10 serial",
 		edits: []edit{{"front/command/scan.go", "if s.cursor != 0 || held == nil {", "if true {"}},
 	},
 	// A loan is void only if its home has no debt for it.

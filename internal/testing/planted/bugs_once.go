@@ -86,4 +86,10 @@ var _ = area([]bug{
 		family: "gateway", symptom: "P6 pipeline|P6 linearizable",
 		edits: []edit{prepend("front/gateway/share.go", "func (q *queue) mayJoin(twin *request, c *client, last *request) bool {", "if true { return true }")},
 	},
+	// A write follows its partition, and so is not left in doubt by a short outage.
+	{
+		name:   "write-stays-with-the-old-active",
+		family: "gateway", symptom: "P8 cause",
+		edits: []edit{prepend("front/gateway/account.go", "func (q *queue) move(to *link) {", "if q.nextNumber > q.floor { return }")},
+	},
 })

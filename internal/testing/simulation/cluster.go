@@ -27,6 +27,7 @@ type shape struct {
 	messages  bool // the clients also publish and subscribe
 	crossings bool // and send transactions across slots
 	queues    bool // and mostly use Redis streams
+	sweeps    bool // or list, count and flush the keys meanwhile
 	admin.Init
 	node             node.Config
 	zones            int
@@ -117,7 +118,7 @@ func runCluster(r *run, shape shape, plot func(*cluster) error) error {
 	if err != nil {
 		return err
 	}
-	options := check.Options{Revived: c.revived, ExpirySlack: 3 * time.Millisecond, Shortening: 0.015, HistoryAge: c.shape.node.HistoryAge}
+	options := check.Options{Revived: c.revived, ExpirySlack: 3 * time.Millisecond, Shortening: 0.015, HistoryAge: c.shape.node.HistoryAge, SlowestWrite: shortestTimeout}
 	if c.shape.drifts { // the clocks of deadlines drift too
 		options.ClockDrift = 0.025
 		options.Shortening += options.ClockDrift
@@ -133,7 +134,7 @@ func runCluster(r *run, shape shape, plot func(*cluster) error) error {
 		"streams from a snapshot": report.Snapshots, "changes": report.Changes,
 		"calls through a gateway": report.Relayed, "calls through a gateway in a calm": report.Calm, "sweeps through a gateway": report.Sweeps,
 		"subscriptions": report.Subscriptions, "subscriptions cut short": report.Dropped, "messages heard": report.Heard,
-		"transactions across slots": report.Crossings,
+		"transactions across slots": report.Crossings, "flushes": report.Flushes, "calls that a gateway left in doubt": report.Unknown,
 	} {
 		r.counts[what] += n
 	}
@@ -150,7 +151,7 @@ func (c *cluster) startLoad() {
 		config.Databases = c.shape.databases
 		config.Pause = cmp.Or(c.shape.clientPause, config.Pause)
 		config.Pause = pick(c.run, config.Pause, config.Pause, config.Pause/3)
-		config.Messages, config.Crossings = c.shape.messages, c.shape.crossings
+		config.Messages, config.Crossings, config.Sweeps = c.shape.messages, c.shape.crossings, c.shape.sweeps
 		if c.shape.queues {
 			config.Families = []workload.Family{workload.Queues, workload.Queues, workload.Queues, workload.Strings, workload.Transactions}
 		}

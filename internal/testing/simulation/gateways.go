@@ -8,12 +8,15 @@ import (
 	"example.com/baton/internal/testing/simhost"
 )
 
+// shortestTimeout is one that slow disks and preempted threads can outlast by themselves.
+const shortestTimeout = 200 * time.Millisecond
+
 // withGateways puts gateways before a cluster. A short timeout leaves many more writes in doubt.
 func (s shape) withGateways(r *run) shape {
 	s.gateways = pick(r, 1, 2, 2)
 	s.gateway = gateway.Config{
 		Workers: pick(r, 1, 2), RefuseAfter: gateway.DefaultRefuseAfter, Crossings: true, ShareAbove: 1, // since its few clients would seldom reach more
-		Timeout: pick(r, 200*time.Millisecond, 700*time.Millisecond, gateway.DefaultTimeout, gateway.DefaultTimeout),
+		Timeout: pick(r, shortestTimeout, 700*time.Millisecond, gateway.DefaultTimeout, gateway.DefaultTimeout),
 	}
 	s.siege = false // the calm takes its place
 	return s

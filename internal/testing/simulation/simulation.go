@@ -36,6 +36,7 @@ const (
 	Messages     Family = "messages"
 	Transactions Family = "transactions"
 	Queues       Family = "queues"
+	Sweeps       Family = "sweeps"
 	Databases    Family = "databases"
 	Leases       Family = "leases"
 	Refills      Family = "refills"
@@ -69,9 +70,10 @@ func Run(family Family, seed uint64, trace io.Writer) Result {
 		shape := newShape(r).withLevel(seed).withOtherTiming(r).withAge(seed).withReads(seed).withLoads(seed).withGateways(r)
 		shape.databases = pick(r, 1, 2, 3)
 		err = runCluster(r, shape, (*cluster).weatherStorm)
-	case Transactions, Queues: // which need the latest format level
+	case Transactions, Queues, Sweeps: // which need the latest format level
 		s := newShape(r).withOtherTiming(r).withAge(seed).withReads(seed).withLoads(seed).withGateways(r)
-		s.crossings, s.queues = true, family == Queues
+		s.crossings, s.queues, s.sweeps = true, family == Queues, family == Sweeps
+		s.ballast = s.ballast && !s.sweeps
 		err = runCluster(r, s, (*cluster).weatherStorm)
 	case Messages:
 		s := newShape(r).withLevel(seed).withOtherTiming(r).withGateways(r)
@@ -88,7 +90,7 @@ func Run(family Family, seed uint64, trace io.Writer) Result {
 	case Membership:
 		err = runMembership(r)
 	default:
-		return Result{Err: fmt.Errorf("there is no family %q: choose %s, %s, %s, %s, %s, %s, %s, %s, %s, %s or %s", family, Cluster, Gateway, Transactions, Queues, Messages, Databases, Leases, Refills, Recovery, Votes, Membership)}
+		return Result{Err: fmt.Errorf("there is no family %q: choose %s, %s, %s, %s, %s, %s, %s, %s, %s, %s, %s or %s", family, Cluster, Gateway, Transactions, Queues, Sweeps, Messages, Databases, Leases, Refills, Recovery, Votes, Membership)}
 	}
 	r.counts["simulated seconds"] = int(r.world.Now().Seconds())
 	r.counts["events"] = int(r.world.Events())

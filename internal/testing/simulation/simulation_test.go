@@ -48,6 +48,7 @@ func TestSample(t *testing.T) {
 		}},
 		{Transactions, 16, []string{"transactions across slots", "fault: gateway killed", "fault: gateway paused", "epochs: failover", "epochs: handover", "refills"}},
 		{Queues, 8, []string{"transactions across slots", "epochs: failover", "epochs: handover", "refills", "streams from a snapshot"}},
+		{Sweeps, 16, []string{"transactions across slots", "sweeps through a gateway", "flushes", "epochs: failover", "epochs: handover"}},
 		{Messages, 12, []string{"messages heard", "fault: gateway cut off", "epochs: handover", "epochs: recovery"}},
 		{Leases, 12, []string{"fault: isolation", "fault: pause", "epochs: failover", "calls refused"}},
 		{Refills, 24, []string{"fault: stalled disk", "fault: slow disk", "fault: slow epoch", "refills from memory"}},

@@ -19,6 +19,11 @@ func (w *Workload) startGatewayClients() {
 		poller := w.newClient(fmt.Sprint("poller", i), patience)
 		poller.gateway = addr
 		w.clients.start(poller.runPoller)
+		if w.config.Sweeps {
+			c := w.newClient(fmt.Sprint("sweeper", i), patience)
+			c.gateway = addr
+			w.clients.start(c.runSweeper)
+		}
 		if slices.Contains(w.config.Families, Blocking) {
 			c := w.newClient(fmt.Sprint("worker", i), workerBlock+patience)
 			c.gateway = addr

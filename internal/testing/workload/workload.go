@@ -58,6 +58,9 @@ type Config struct {
 	GatewayTimeout time.Duration // as they were started with
 	// Crossings has those clients send transactions, scripts and commands across slots too.
 	Crossings bool
+	// Sweeps adds clients that list, count and flush the keys amid such transactions, and give them short lifetimes.
+	// It needs a cluster that has no other keys, not even those of Messages.
+	Sweeps bool
 	// Messages adds publishers and subscribers, on the nodes and at each gateway.
 	Messages bool
 

@@ -1,0 +1,103 @@
+package check
+
+import (
+	"slices"
+	"strings"
+)
+
+// P8 leaves UNKNOWN for four causes: an outage longer than the timeout, an id lost to a restore or a recovery, a reply
+// that history-age has removed, and a write across slots that ran in part. The last needs an outage too, for its other part.
+//
+// An outage takes a fault. And it was too short if each of the call's partitions took another write while the call waited.
+
+// errIDLost starts the error that blames a restore or a recovery.
+const errIDLost = "UNKNOWN The cluster has been restored or recovered"
+
+// inquest is what the record says of a call that a gateway answered UNKNOWN.
+type inquest struct {
+	*call
+	timeout int64
+	needs   []int // partitions
+	// served has, by partition, the last write that was both sent and saved well within the call's wait.
+	served map[int]*call
+	// tied has the partitions in which a crossing, flush or message was stuck meanwhile, be it this call or another.
+	// Those need more than their partitions' actives, and other writes may have to wait behind them.
+	tied map[int]bool
+}
+
+// openInquests is given all calls and messages that were answered UNKNOWN.
+func (k *checker) openInquests(calls []*call) {
+	for _, c := range calls {
+		if timeout, relayed := k.gateways.timeouts[c.Node]; relayed && k.report.Timed {
+			k.gateways.inquests = append(k.gateways.inquests, &inquest{call: k.timed(c), timeout: timeout, served: map[int]*call{}, tied: map[int]bool{}})
+		}
+	}
+}
+
+// testify is given every call, with each partition that it needs.
+func (k *checker) testify(c *call, partition int) {
+	saved := c.Answered() && slices.Contains([]string{"INCR", "APPEND", "HSET", "LPUSH", "RPUSH", "SADD", "ZADD", "XADD"}, c.args()[0])
+	ties := c.Crosses || c.Kind == KindPublish || flushes(c)
+	for _, q := range k.gateways.inquests {
+		if q.Serial == c.Serial {
+			q.needs = append(q.needs, partition)
+		}
+		if ties && c.sent <= q.got && q.sent-q.timeout <= c.got && (!c.Answered() || c.Got-c.Sent > q.timeout/2) {
+			q.tied[partition] = true
+		}
+		within := max(q.sent, q.got-q.timeout) <= c.sent && c.got <= q.got-q.timeout/4 && !q.Idle
+		if last := q.served[partition]; saved && within && (last == nil || last.sent < c.sent) {
+			q.served[partition] = c
+		}
+	}
+}
+
+// testifyOfMessage goes by its channel and its receipts.
+func (k *checker) testifyOfMessage(c *call) {
+	for _, arg := range slices.Concat(c.Commands...) {
+		if c.Kind == KindPublish && (arg == c.Note || strings.HasPrefix(arg, "receipts{")) {
+			k.testify(c, PartitionOf(Tag(arg), k.count))
+		}
+	}
+}
+
+func (k *checker) checkCauses() {
+	for _, q := range k.gateways.inquests {
+		k.report.Unknown++
+		if why := k.lacksCause(q); why != "" {
+			evidence := []*call{q.call}
+			for _, p := range q.needs {
+				evidence = append(evidence, q.served[p])
+			}
+			k.violate(RuleCause, "a gateway answered UNKNOWN, though %s", why).by(evidence...)
+		}
+	}
+}
+
+func (k *checker) lacksCause(q *inquest) string {
+	switch text := q.Reply.(Error).Text; {
+	case !k.afterLoss(q.call), k.outlastedItsReply(q.call):
+		return ""
+	case strings.HasPrefix(text, errIDLost):
+		return "there was no restore or recovery"
+	case text == errForgotten:
+		return "its reply was not that old"
+	case q.timeout <= int64(k.SlowestWrite) || k.stalledFor(q.call) > q.timeout/4:
+		return ""
+	case !slices.ContainsFunc(k.faults.spans, func(f *call) bool { return f.sent <= q.got && q.sent+q.timeout-limit <= f.got }):
+		return "there was no fault"
+	case !slices.ContainsFunc(q.needs, func(p int) bool { return k.mayHaveBeenOut(q, p) }):
+		return "each of its partitions took other writes meanwhile"
+	}
+	return ""
+}
+
+// mayHaveBeenOut reports whether a call can have lacked a partition for its whole wait. If that served another call, it
+// takes a later fault, one that parts only a gateway from it, or one that keeps it tied.
+func (k *checker) mayHaveBeenOut(q *inquest, partition int) bool {
+	served := q.served[partition]
+	return served == nil || slices.ContainsFunc(k.faults.spans, func(f *call) bool {
+		partial := len(f.Nodes) == 0 || slices.Contains(f.Nodes, q.Node) || q.tied[partition]
+		return f.sent <= q.got && (served.sent <= f.sent || partial && served.sent-relinkTime <= f.got)
+	})
+}

@@ -1,0 +1,80 @@
+package check
+
+import "slices"
+
+// A sweep is not one moment, but it sees each key at some moment of its own. So it is placed among the versions of
+// every key that it covers, as a read is (serial.go). It must then see all of a crossing that was seen before it began.
+
+// census is a finished SCAN or KEYS, or a flush.
+type census struct {
+	first, last *call
+	pattern     string
+	keys        map[string]bool
+}
+
+// tally is an answered DBSIZE, and how many keys there were surely and perhaps.
+type tally struct {
+	*call
+	least, most int64
+}
+
+// checkSwept is given a key's versions, and a time before which it did not exist.
+func (k *checker) checkSwept(key string, versions []version, born int64) {
+	g := &k.crossings.order
+	for i, v := range versions { // a sweep sees nothing before it is logged
+		versions[i].from = max(v.from, v.unlogged)
+	}
+	for _, s := range k.sweeps.censuses {
+		if s.last.got < born || !matches(s.pattern, key) {
+			continue
+		}
+		found := s.keys[key]
+		first, last := g.fitting(versions, s.first.sent, s.last.got, func(i int) bool {
+			return versions[i].unknown || versions[i].exists() == found || !found && mayBeHidden(versions[i:])
+		})
+		switch {
+		case first < 0 && found:
+			k.violate(RuleScan, "a sweep found %q, which did not exist meanwhile", key).by(s.first, s.last)
+		case first < 0:
+			k.violate(RuleScan, "a sweep missed %q, which existed all the time", key).by(s.first, s.last)
+		case !g.boundByTime(versions, first, last, s):
+			g.between(g.add(vertex{kind: ofCall, number: int64(s.last.Serial), from: s.first.sent, by: s.last.got}), versions, first, last)
+		}
+	}
+	for _, t := range k.sweeps.tallies {
+		if t.got < born || DatabaseOf(Tag(key)) != 0 {
+			continue
+		}
+		may := func(exist bool) bool {
+			first, _ := g.fitting(versions, t.sent, t.got, func(i int) bool { return versions[i].unknown || versions[i].exists() == exist })
+			return first >= 0
+		}
+		t.least, t.most = t.least+count(!may(false)), t.most+count(may(true))
+	}
+}
+
+// boundByTime reports that the clock alone puts a sweep among those versions, as it does for most keys. It then needs no vertex.
+func (g *precedence) boundByTime(versions []version, first, last int, s *census) bool {
+	return (first == 0 || g.at(versions[first].writer).by < s.first.sent) &&
+		(last+1 == len(versions) || g.at(versions[last+1].writer).from > s.last.got)
+}
+
+// mayBeHidden reports whether a sweep may have taken the first of these versions as due. It logs no expiry, but nothing
+// may then keep the key alive.
+func mayBeHidden(versions []version) bool {
+	if v := versions[0]; v.deadline == 0 && 2*len(v.fields) < len(v.items) {
+		return false
+	}
+	later := versions[1:]
+	next := later[slices.IndexFunc(later, func(v version) bool { return !v.byExpiry || !v.exists() })] // the last is a gap
+	return next.unknown || !next.exists()
+}
+
+// checkTallies needs every key of database 0 to be in a group.
+func (k *checker) checkTallies() {
+	for _, t := range k.sweeps.tallies {
+		if n, ok := t.Reply.(int64); !ok || n < t.least || n > t.most && k.lossEnded == 0 {
+			k.violate(RuleScan, "a count should be from %d to %d", t.least, t.most).by(t.call)
+		}
+	}
+}
