@@ -20,9 +20,10 @@ no way back: earlier releases are refused from then on.`,
 		Args:    cobra.NoArgs,
 	}
 	finish := cmd.Flags().Bool("finish", false, "raise the format level, if every node and gateway is ready")
+	despite := cmd.Flags().StringSlice("despite", nil, "with --finish, pass over the gateways at these `hosts`, which it may cut off")
 	return operate(cmd, func(cmd *cobra.Command, o *operator.Operator, _ []string) error {
 		if *finish {
-			return o.FinishUpgrade(cmd.Context())
+			return o.FinishUpgrade(cmd.Context(), *despite...)
 		}
 		return o.Upgrade(cmd.Context())
 	})

@@ -50,7 +50,7 @@ func (n *Node) Admin(q admin.Request) (any, error) {
 	case admin.OpRemap:
 		return nil, m.agent.Remap(q.Epoch)
 	case admin.OpFinishUpgrade:
-		return nil, m.finishUpgrade()
+		return nil, m.finishUpgrade(q.Despite)
 	case admin.OpScrub:
 		return m.scrub(q.Pass), nil
 	case admin.OpStatus:

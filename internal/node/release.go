@@ -43,9 +43,9 @@ func (m *member) findPrograms(censuses []*agent.Census) {
 }
 
 // finishUpgrade stamps this node's folder, if every node and gateway is ready. The rest follows by itself.
-func (m *member) finishUpgrade() error {
+func (m *member) finishUpgrade(despite []string) error {
 	s := m.sharedStatus(false)
-	switch u := s.Upgrade; {
+	switch u := s.PlanUpgrade(despite...); {
 	case u == nil:
 		return nil
 	case !u.Finishing && len(u.Left) > 0:

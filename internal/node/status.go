@@ -50,6 +50,7 @@ func (m *member) status(keyNames bool) *admin.Status {
 }
 
 // gateways lists each by its latest report. One that has changed nodes is known to both for a while.
+// Any user can send a report, so none hides another that says something else of its program.
 func gateways(censuses []*agent.Census) (all []admin.Gateway) {
 	for _, c := range censuses {
 		all = append(all, c.Gateways...)
@@ -57,7 +58,7 @@ func gateways(censuses []*agent.Census) (all []admin.Gateway) {
 	slices.SortStableFunc(all, func(a, b admin.Gateway) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID), cmp.Compare(b.Uptime, a.Uptime))
 	})
-	return slices.CompactFunc(all, func(a, b admin.Gateway) bool { return a.ID == b.ID })
+	return slices.CompactFunc(all, func(a, b admin.Gateway) bool { return a.ID == b.ID && a.Program == b.Program })
 }
 
 func standingOut(censuses []*agent.Census, names bool) (keys admin.Keys) {

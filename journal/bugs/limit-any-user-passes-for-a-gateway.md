@@ -2,12 +2,14 @@
 
 **Found by** an independent tester of users and limits (a model).
 
-**How it shows.** A user with only `read` reports itself as a gateway with an obstacle, and `baton upgrade --finish` refuses. Nothing said whose report it was. Such a user can also send `LISTEN.FROM` with an old place, and hears messages from before it connected, though only within its limits.
+**How it showed.** A user with only `read` reported itself as a gateway with an obstacle, and `baton upgrade --finish` refused until that user was removed. A report with a real gateway's id could also hide that one. Such a user can send `LISTEN.FROM` with an old place too, and hears messages from before it connected, though only within its limits.
 
-**Fix.** The node notes the user of each report, whatever that says. `baton upgrade` names it, so the operator can remove that user.
+**Cause.** A gateway has no credentials of its own, and logs in as its clients. So a user can run a real one, and no node can tell that from the operator's. Yet each report had a veto.
 
-**Why it stays.** A gateway has no credentials of its own, and logs in as its clients. So a user can run a real one, and no node can tell that from the operator's. Passing over the reports of users without `admin` would let a finish cut off real gateways. Refusing old places would close their subscribers at every failover. A credential for gateways, or places that nodes sign, would shut out those of earlier releases.
+**Fix.** The operator has the last word, as only the operator can tell. `baton upgrade` names each report's host and user, and `--finish --despite HOST` passes over it. Passing over all reports of users without `admin` would cut off real gateways. No report hides one that says something else of its program.
 
-**Test.** `TestAReportThatHoldsUpAnUpgradeNamesItsUser`. In `e2e/known/access`, `reader_stops_an_upgrade.py` and `reader_replays_past_messages.py` are expected to fail.
+**Tests.** `TestAReportThatHoldsUpAnUpgradeNamesItsUser`, `TestAUsersReportNeitherHidesAGatewayNorOverrulesTheOperator`.
 
 **Cost.** None.
+
+**Why the replay stays.** Take two runs. In the first, a user's gateway listens at an active of v0.4.0, which saves a message and dies before it pushes it. In the second nobody listens. Listening is not logged, so the new active has the same data in both, and it gets the same `LISTEN.FROM`. The first run's subscriber is promised the message. Places that nodes sign would tell the runs apart, but only at a format level that shuts v0.4.0 out. `e2e/known/access/reader_replays_past_messages.py` is expected to fail.

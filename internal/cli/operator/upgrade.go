@@ -23,10 +23,13 @@ func (o *Operator) Upgrade(ctx context.Context) error {
 }
 
 // FinishUpgrade raises the cluster's format level, and waits until that has happened.
-func (o *Operator) FinishUpgrade(ctx context.Context) error {
+func (o *Operator) FinishUpgrade(ctx context.Context, despite ...string) error {
 	status, err := o.statusWithReleases(ctx)
 	if err != nil {
 		return err
+	}
+	if len(despite) > 0 {
+		status.Upgrade = status.PlanUpgrade(despite...)
 	}
 	u := status.Upgrade
 	if u == nil {
@@ -38,7 +41,7 @@ func (o *Operator) FinishUpgrade(ctx context.Context) error {
 		return errors.New("the upgrade cannot be finished yet, and nothing was changed")
 	}
 	o.widen(status)
-	if err := o.request(ctx, admin.Request{Op: admin.OpFinishUpgrade}, nil); err != nil {
+	if err := o.request(ctx, admin.Request{Op: admin.OpFinishUpgrade, Despite: despite}, nil); err != nil {
 		return err
 	}
 	err = o.wait(ctx, func(s *admin.Status) (line string, done bool) {

@@ -66,6 +66,8 @@ type Request struct {
 	Epoch     uint32   `json:"epoch,omitempty"` // that a new map must pass
 	// Keep names the nodes whose copies a recovery prefers to their rivals, the most preferred first.
 	Keep []string `json:"keep,omitempty"`
+	// Despite has the hosts whose gateways are not to hold up the finish of an upgrade.
+	Despite []string `json:"despite,omitempty"`
 	// ToolLevel is the latest format level that a tool says it knows. It is zero only in a node's own requests.
 	ToolLevel format.Level `json:"tool_level,omitempty"`
 	// KeyNames lets a status name keys. It is set from the rights of who asks, and never by the request.

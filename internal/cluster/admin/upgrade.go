@@ -2,6 +2,8 @@ package admin
 
 import (
 	"fmt"
+	"net"
+	"slices"
 	"strings"
 
 	"example.com/baton/internal/format"
@@ -28,8 +30,9 @@ type Upgrade struct {
 	Left []string `json:"left"`
 }
 
-// PlanUpgrade returns the way to the latest level, or nil if the cluster is there.
-func (s *Status) PlanUpgrade() *Upgrade {
+// PlanUpgrade returns the way to the latest level, or nil if the cluster is there. It passes over the gateways at some
+// hosts. Any user can run one, so only the operator can tell which of them count.
+func (s *Status) PlanUpgrade(despite ...string) *Upgrade {
 	if s.Level >= format.Latest {
 		return nil
 	}
@@ -52,6 +55,9 @@ func (s *Status) PlanUpgrade() *Upgrade {
 	}
 	if len(oldNodes) == 0 { // an old node drops what a gateway says of levels
 		for _, g := range s.Gateways {
+			if host, _, _ := net.SplitHostPort(g.Name); slices.Contains(despite, host) {
+				continue
+			}
 			if g.User != "" {
 				g.Name += " (user " + g.User + ")"
 			}

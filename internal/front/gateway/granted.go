@@ -115,7 +115,7 @@ func (c *client) nodesRefusal(st *step) (why string) {
 // withheld returns the error for a topic that a node with some grant would push nothing of, or "".
 func withheld(t pubsub.Topic, grant *auth.Grant) string {
 	switch {
-	case grant == nil || grant.Rights == 0: // there is no link, so the feed keeps its place
+	case grant == nil:
 		return ""
 	case grant.Rights&auth.Read == 0:
 		return command.ErrTextNoChannel
@@ -141,7 +141,7 @@ func (l *listener) withheld(t pubsub.Topic) string {
 // mindGrant comes before a feed is read under a node's grant. It ends the subscriptions that would miss messages.
 // A pattern hears only what its user may, so that is ended only if it is to hear less than before.
 func (l *listener) mindGrant(f *feed, grant *auth.Grant) {
-	if grant == f.grant || grant == nil || grant.Rights == 0 {
+	if grant == f.grant || grant == nil {
 		return
 	}
 	narrower := f.grant != nil && !grant.Covers(f.grant.Within(l.account.cfg.Users().GrantOf(l.account.user)))

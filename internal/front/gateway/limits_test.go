@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/node"
 	"example.com/baton/internal/testing/known"
+	"example.com/baton/internal/testing/simhost"
 )
 
 func newWorldOf(t *testing.T, usersFile string) *world {
@@ -149,4 +151,72 @@ func TestAReportThatHoldsUpAnUpgradeNamesItsUser(t *testing.T) {
 	if left := w.ask(admin.Request{Op: admin.OpStatus}).(*admin.Status).Upgrade.Left; len(left) != 1 || !strings.Contains(left[0], "(user guest)") {
 		t.Errorf("left to do: %q", left)
 	}
+}
+
+func TestAUsersReportNeitherHidesAGatewayNorOverrulesTheOperator(t *testing.T) {
+	t.Parallel()
+	users := must(auth.ParseUsers("guest read pw"))
+	w := newWorldAt(t, gateway.Config{Users: func() auth.Users { return users }}, format.Oldest)
+	for _, report := range []string{`{"id":"1","name":"x:1"}`, `{"id":"1","name":"x:0","max_level":99}`} {
+		w.dialFrom(w.clients, "n0:7000").says("AUTH guest pw", "+OK", "BATON GATEWAY "+report, "+…")
+	}
+	finish := func(despite string) *admin.Status {
+		w.pass(2 * time.Second)
+		w.ask(admin.Request{Op: admin.OpFinishUpgrade, Despite: []string{despite}})
+		w.pass(3 * time.Second)
+		return w.settle()
+	}
+	s := finish("elsewhere")
+	if s.Level != format.Oldest {
+		t.Fatal("the upgrade was finished beside an old gateway")
+	}
+	if host, _, _ := strings.Cut(s.Gateways[0].Name, ":"); finish(host).Level != format.Latest {
+		t.Error("the guest still holds it up")
+	}
+}
+
+// reloadOne gives one node other users than the rest.
+func (w *world) reloadOne(m *simhost.Machine, usersFile string, meanwhile func()) {
+	i, common := slices.Index(w.machines, m), w.config.Users
+	own := common()
+	w.config.Users = func() auth.Users { return own }
+	m.Process().Kill()
+	w.start(i)
+	w.config.Users = common
+	w.settle()
+	meanwhile()
+	own = must(auth.ParseUsers(usersFile))
+	m.Process().Go(func() { w.nodes[i].Reconfigure(node.Limits{MemoryLimit: 1 << 30, MaxConnections: 100}) })
+	w.pass(300 * ms)
+}
+
+// keyAt returns one with that prefix whose active is on a machine.
+func (w *world) keyAt(m *simhost.Machine, prefix string) string {
+	for i := range 100 {
+		if key := fmt.Sprint(prefix, i); w.active(key) == m {
+			return key
+		}
+	}
+	w.t.Fatal(m.Name(), "is active for nothing")
+	return ""
+}
+
+func TestASubscriberIsClosedWhenOneOfItsNodesRemovesItsUser(t *testing.T) {
+	w := newWorldOf(t, "root all toor\nshop data pw")
+	subscribe := func(command, want string) *conn { return w.dial().says("AUTH shop pw", "+OK", command, want) }
+	var there, elsewhere string
+	var subscribers []*conn
+	w.reloadOne(w.machines[1], "root all toor", func() {
+		there, elsewhere = w.keyAt(w.machines[1], "c"), w.keyAt(w.machines[0], "c")
+		for _, command := range []string{"PSUBSCRIBE *", "SUBSCRIBE " + there, "SUBSCRIBE " + elsewhere} {
+			subscribers = append(subscribers, subscribe(command, "*[…"))
+		}
+	})
+	subscribers[0].expectEnd()
+	subscribers[1].expectEnd()
+	subscribe("SUBSCRIBE "+there, "-NOPERM…")
+	w.dial().says("AUTH root toor", "+OK", "PUBLISH "+elsewhere+" 1", ":1")
+	subscribers[2].expect(message(elsewhere, "1"))
+	w.reloadOne(w.machines[1], "root all toor\nshop data pw", func() {})
+	subscribe("PSUBSCRIBE *", "*[…")
 }
