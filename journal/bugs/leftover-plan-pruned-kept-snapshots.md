@@ -10,4 +10,4 @@
 
 **Test.** `internal/cli/backup/prune_test.go`, and `TestAPageThatIsNoListingIsNoEmptyOne`.
 
-**Cost.** Snapshots that a gap cut short stay as long as the moments before them.
+**Cost.** Snapshots that a gap cut short [piled up](open-gaps-pile-up-snapshots.md), until they had a rule of their own.

@@ -1,11 +1,15 @@
-# Repeated gaps pile up sets of snapshots
+# Repeated gaps piled up sets of snapshots
 
 **Found by** an independent tester of the fixes to the tools (a model).
 
-**How it shows.** Six gaps, each before its new set was whole, left seven sets. 50838410 stayed at three.
+**How it showed.** Six gaps, each before its new set was whole, left seven sets. 50838410 stayed at three.
 
 **Cause.** The pruner deletes only below what the oldest kept mark needs, and with no new whole mark that never moves. Its guess at which sets were abandoned is gone, since that [deleted kept moments](leftover-plan-pruned-kept-snapshots.md).
 
-**No fix has been tried.** One must make sure that no other archiver has completed the set, or is about to.
+**Fix** (`backup/abandoned.go`). While the newest mark is early, the pruner deletes what lies between the newest whole mark and the last gap. It must have seen that whole mark, or mark 1, so a listing that ends too soon deletes nothing. It stops at any set that has a manifest, since a stalled archiver may be about to list that. An archiver deletes its own manifest when it drops a set.
 
-**Test.** `e2e/known/archive/gaps_pile_up_snapshots.py` is expected to fail.
+**Tests.** `TestSetsThatGapsCutOffAreDeletedUnlessAStalledMarkMayListOne`, `TestAListingThatEndsAmongEarlyMarksCostsNoKeptMoment`, `TestADroppedRenewalWithdrawsItsManifestUnlessAMarkMayListIt`. The tester's run now stays at two sets.
+
+**Cost.** If an archiver stops between a manifest and its mark, and a gap follows, the sets from there on stay as long as the moments before them.
+
+**A test that failed on loaded cores.** `TestAShortHistoryNeitherStarvesNorFillsAnArchive` wrote bursts of 8 MiB, however slow the archiver was. Beside eight busy loops on four cores, that passed its history of 16 MiB between two marks, which is a real gap, and it failed in 2 of 2 runs. It now waits for the archive after each burst, and allows no gap but its own three. It passed 2 of 2 under that load.

@@ -116,6 +116,10 @@ func (a *archiver) report(level slog.Level, state string, details ...any) {
 }
 
 func (a *archiver) step(ctx context.Context) error {
+	var finished *renewal // before the newest marks are read, which pruneAbandoned relies on
+	if a.renewal != nil && a.renewal.finished() {
+		finished = a.renewal
+	}
 	if err := a.catchUp(ctx); err != nil {
 		return err
 	}
@@ -145,7 +149,7 @@ func (a *archiver) step(ctx context.Context) error {
 	if began || time.Now().Before(a.standUpAt) {
 		return nil
 	}
-	err := a.mark(ctx, a.renewal != nil && a.renewal.finished())
+	err := a.mark(ctx, finished != nil && a.renewal == finished)
 	if gap, lost := errors.AsType[*gapError](err); lost {
 		a.startOver(gap)
 		return nil
@@ -252,6 +256,7 @@ func (a *archiver) begin(ctx context.Context) (err error) {
 		return err
 	}
 	a.held = nil
+	defer a.wakePruner()
 	return a.add(ctx, &l, false)
 }
 
@@ -305,6 +310,7 @@ func (a *archiver) add(ctx context.Context, l *link, renewed bool) error {
 	l.Cluster.Files, l.Cluster.Level, l.Cluster.Marked = nil, a.latest.Level, true
 	steadyMs := max(l.Stretch.TimeMs, l.Previous.SteadyMs+1)
 	if r := a.renewal; renewed {
+		r.listed.Store(true)
 		l.Snapshots, l.From, l.Allowance, l.RenewedMs = r.manifestName(), r.From, max(r.Set.Total().Bytes, leastAllowance), steadyMs
 	}
 	l.Name = markName{l.Previous.Number + 1, steadyMs - l.Cluster.SkewMs, steadyMs, uint64(l.Cluster.ID), l.Snapshots == ""}

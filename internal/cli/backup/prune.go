@@ -27,6 +27,9 @@ func keepPruning(ctx context.Context, store objects.Store, cluster string, o Arc
 // prune deletes the objects whose numbers lie below all that the kept moments and the running restores need.
 // The marks go first, so that none outlives what it lists.
 func prune(ctx context.Context, store objects.Store, cluster string, o ArchiveOptions) error {
+	if err := pruneAbandoned(ctx, store, cluster, o.Parallel); err != nil {
+		return err
+	}
 	newest, oldest, err := keptPeriod(ctx, store, o.Keep)
 	if err != nil || len(oldest) == 0 {
 		return err
@@ -40,7 +43,7 @@ func prune(ctx context.Context, store objects.Store, cluster string, o ArchiveOp
 		if first, err = lowerToPins(ctx, store, first, nowMs); err != nil {
 			return err
 		}
-		if err := deleteBelow(ctx, store, folder, first, o.Parallel); err != nil {
+		if err := deleteBetween(ctx, store, folder, 0, first, o.Parallel); err != nil {
 			return err
 		}
 	}
@@ -97,12 +100,13 @@ func lowestFrom(ctx context.Context, store objects.Store, cluster string, forks 
 	return first, nil
 }
 
-func deleteBelow(ctx context.Context, store objects.Store, folder string, first int64, parallel int) error {
+// deleteBetween spares both numbers.
+func deleteBetween(ctx context.Context, store objects.Store, folder string, after, first int64, parallel int) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallel)
 	for name, err := range store.List(ctx, folder, numbered(folder, first)) {
 		group.Go(func() error {
-			if n := numberOf(folder, name); err != nil || n == 0 || n >= first {
+			if n := numberOf(folder, name); err != nil || n <= after || n >= first {
 				return err
 			}
 			return store.Delete(ctx, name)

@@ -123,3 +123,48 @@ func TestALateMarkWithALowNumberIsKept(t *testing.T) {
 		t.Errorf("the sets %v are left", sets)
 	}
 }
+
+// Its third mark is whole, and gaps have cut off the sets 5 and 7.
+var cutTwice = []madeMark{{1, 1, true}, {2, 2, false}, {3, 2, false}, {4, 4, true}, {5, 4, true}, {6, 6, true}, {7, 6, true}, {8, 8, true}}
+
+func TestSetsThatGapsCutOffAreDeletedUnlessAStalledMarkMayListOne(t *testing.T) {
+	for manifest, want := range map[int64][]int64{2: {2, 4, 9}, 7: {2, 4, 7, 8, 9}, 5: {2, 4, 5, 6, 7, 8, 9}} {
+		store := madeArchive(t, cutTwice...)
+		for _, name := range []string{madeSnapshot(5), madeSnapshot(7), madeSnapshot(9), numbered(snapshotsFolder, manifest) + "set/manifest-x"} {
+			if err := objects.Write(t.Context(), store, name, nil); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if sets := setsAfterPruning(t, store, time.Hour); !slices.Equal(sets, want) {
+			t.Errorf("with a manifest in set %d, the sets %v are left", manifest, sets)
+		}
+	}
+}
+
+func TestAListingThatEndsAmongEarlyMarksCostsNoKeptMoment(t *testing.T) {
+	store := madeArchive(t, cutTwice...)
+	for names := range len(cutTwice) {
+		for _, listing := range []int{1, 0, 2} {
+			if sets := setsAfterPruning(t, &curtStore{store, listing, names}, time.Hour); !slices.Contains(sets, 2) {
+				t.Fatalf("with %d names in listing %d, the sets %v are left", names, listing, sets)
+			}
+		}
+	}
+}
+
+func TestADroppedRenewalWithdrawsItsManifestUnlessAMarkMayListIt(t *testing.T) {
+	for _, listed := range []bool{false, true} {
+		r := &renewal{plan: plan{Set: Manifest{store: madeArchive(t), Level: format.Level4}, ShareSize: 1}, done: make(chan struct{})}
+		r.listed.Store(listed)
+		ctx, cancel := context.WithCancelCause(t.Context())
+		r.cancel = cancel
+		go func() {
+			<-r.done
+			(&archiver{renewal: r}).dropRenewal()
+		}()
+		r.run(ctx, newActives(nil, 1, new(Progress)), nil, ArchiveOptions{})
+		if _, err := objects.Read(t.Context(), r.Set.store, r.manifestName()); (err == nil) != listed {
+			t.Errorf("listed is %t, and reading it gives %v", listed, err)
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"example.com/baton/internal/cli/client"
@@ -25,8 +26,9 @@ import (
 type renewal struct {
 	plan
 	writer string // ends the names of this process's objects
-	cancel context.CancelFunc
+	cancel context.CancelCauseFunc
 	done   chan struct{}
+	listed atomic.Bool // a mark may list its manifest
 }
 
 type plan struct {
@@ -64,7 +66,7 @@ func (a *archiver) renew(ctx context.Context) error {
 		return err
 	}
 	a.Log.Info("taking snapshots", "set", r.Set.ID)
-	ctx, r.cancel = context.WithCancel(ctx)
+	ctx, r.cancel = context.WithCancelCause(ctx)
 	a.renewal = r
 	go r.run(ctx, newActives(a.client, a.Parallel, new(Progress)), a.latest, a.ArchiveOptions)
 	return nil
@@ -127,6 +129,7 @@ func (p *plan) checkLineage(status *admin.Status) error {
 }
 
 func (r *renewal) run(ctx context.Context, nodes *actives, status *admin.Status, o ArchiveOptions) {
+	defer r.withdraw(ctx)
 	defer nodes.close()
 	nodes.status.Store(status)
 	left, known := map[int][]int{}, map[string]bool{}
@@ -150,6 +153,15 @@ func (r *renewal) run(ctx context.Context, nodes *actives, status *admin.Status,
 			o.Log.Warn("new snapshots are held up", "cause", err)
 			_ = client.Pause(ctx, o.Every)
 		}
+	}
+}
+
+var errDropped = errors.New("the renewal was dropped")
+
+// withdraw deletes a manifest that no mark will list, since that would keep the pruner from its set. No other process uses it.
+func (r *renewal) withdraw(ctx context.Context) {
+	if <-ctx.Done(); errors.Is(context.Cause(ctx), errDropped) && !r.listed.Load() {
+		_ = deleteAll(ctx, r.Set.store, []string{r.manifestName()}) // or else it goes with the moments before it
 	}
 }
 
@@ -229,7 +241,7 @@ func (r *renewal) follows(marks []*link) error {
 // dropRenewal ends this process's part in it. Any objects that no mark lists are left to be pruned.
 func (a *archiver) dropRenewal() {
 	if a.renewal != nil {
-		a.renewal.cancel()
+		a.renewal.cancel(errDropped)
 		a.renewal = nil
 	}
 }
