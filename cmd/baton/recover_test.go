@@ -71,3 +71,21 @@ func TestRecoverWaitsForANodeThatOnlyTheClusterReaches(t *testing.T) {
 		t.Errorf("got %v after:\n%s", err, out)
 	}
 }
+
+func TestRecoverFailsIfAnEarlierReleaseKeepsAnotherCopyThanWasAccepted(t *testing.T) {
+	shown := []admin.Loss{{Source: "a", Seq: 1000}}
+	addr := clienttest.Listen(t, "", func(req admin.Request) (any, error) {
+		switch {
+		case req.Op == admin.OpStatus:
+			return admin.Status{Controller: "a", Partitions: []admin.Partition{{Serving: true}}}, nil
+		case req.DryRun:
+			return shown, nil
+		case req.Accepted != admin.Outcome(shown):
+			t.Error("the request does not say what was accepted")
+		}
+		return []admin.Loss{{Source: "b"}}, nil
+	})
+	if out, err := execute(t.Context(), "recover --yes --addr "+addr, ""); !strings.Contains(fmt.Sprint(err), "not what you accepted") {
+		t.Errorf("got %v after:\n%s", err, out)
+	}
+}

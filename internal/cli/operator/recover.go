@@ -25,7 +25,11 @@ const (
 	contactTime = 4 * time.Second
 )
 
-var errDeclined = errors.New("not confirmed, so nothing more was done")
+var (
+	errDeclined     = errors.New("not confirmed, so nothing more was done")
+	errOtherOutcome = errors.New("the copies changed at the last moment, and the controller runs an earlier release, so it did the above, " +
+		"and not what you accepted: start the missing nodes, and read their changes with baton orphans")
+)
 
 // Recovery is what the operator has said beforehand.
 type Recovery struct {
@@ -104,7 +108,7 @@ func (o *Operator) force(ctx context.Context, r Recovery, level format.Level) er
 			if err := o.confirm(ctx, "Recover them, and accept that loss?", r.Yes); err != nil {
 				return err
 			}
-			accepted = losses
+			accepted, q.Accepted = losses, admin.Outcome(losses)
 			continue
 		}
 		if level >= format.Level4 && !r.AcceptTorn { // the missing nodes may have served meanwhile, which the losses do not show
@@ -114,6 +118,10 @@ func (o *Operator) force(ctx context.Context, r Recovery, level format.Level) er
 		}
 		var recovered []admin.Loss
 		err := o.Client.Do(ctx, q, &recovered)
+		if err == nil && len(recovered) > 0 && admin.Outcome(recovered) != q.Accepted {
+			o.describe(recovered, level)
+			return errOtherOutcome
+		}
 		if err == nil {
 			return o.awaitRecovered(ctx, recovered)
 		}

@@ -68,6 +68,8 @@ type Request struct {
 	Keep []string `json:"keep,omitempty"`
 	// Despite has the hosts whose gateways are not to hold up the finish of an upgrade.
 	Despite []string `json:"despite,omitempty"`
+	// Accepted, unless empty, is the only Outcome that a recovery may have.
+	Accepted string `json:"accepted,omitempty"`
 	// ToolLevel is the latest format level that a tool says it knows. It is zero only in a node's own requests.
 	ToolLevel format.Level `json:"tool_level,omitempty"`
 	// KeyNames lets a status name keys. It is set from the rights of who asks, and never by the request.

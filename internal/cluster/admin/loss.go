@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"time"
 )
@@ -25,6 +26,15 @@ type Rival struct {
 	Nodes     []string  `json:"nodes"`
 	Seq       uint64    `json:"seq"`
 	LastWrite time.Time `json:"last_write,omitzero"` // by the clocks of that time, which may have been wrong
+}
+
+// Outcome is a short name for the copies that a recovery keeps, however many partitions it has.
+func Outcome(losses []Loss) string {
+	var kept []byte
+	for _, l := range losses {
+		kept = fmt.Appendf(kept, "%d %q %d\n", l.Partition, l.Source, l.Seq)
+	}
+	return fmt.Sprintf("%x", sha256.Sum256(kept))
 }
 
 // CheckDecided refuses a recovery for which the operator has yet to choose.

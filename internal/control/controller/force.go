@@ -55,6 +55,8 @@ func (d *draft) forceRecovery(q *admin.Request) ([]admin.Loss, error) {
 		return nil, admin.ErrRetry
 	case q.DryRun || len(choices) == 0:
 		return losses, nil
+	case q.Accepted != "" && q.Accepted != admin.Outcome(losses):
+		return nil, admin.ErrRetry // the tool then looks again, and asks
 	}
 	if err := admin.CheckDecided(losses); err != nil {
 		return nil, err

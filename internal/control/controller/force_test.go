@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -159,5 +160,23 @@ func TestAForgottenDatabaseIsPlannedWhereItsCopiesAre(t *testing.T) {
 		if row := o.m.Plan[o.m.PartitionOfDatabase(1+i)]; !slices.Contains(row, id) {
 			t.Errorf("database %d is on node %d, and is planned on %v", 1+i, id, row)
 		}
+	}
+}
+
+func TestARecoveryKeepsOnlyWhatTheOperatorHasAccepted(t *testing.T) {
+	o := emptied()
+	o.restart(c)
+	o.answer(c, 1, 5)
+	o.run(time.Second)
+	q := admin.Request{Op: admin.OpRecover, Accepted: admin.Outcome(o.losses(t, true))}
+	o.kill(c)
+	o.run(time.Second)
+	if err := o.insist(q); !errors.Is(err, admin.ErrRetry) || o.m.ForcedEpoch(0) != 0 {
+		t.Fatalf("without the accepted copy: %v, and %s", err, o)
+	}
+	o.restart(c)
+	o.answer(c, 1, 5)
+	if err := o.insist(q); err != nil || o.m.ForcedEpoch(0) == 0 {
+		t.Errorf("with it: %v, and %s", err, o)
 	}
 }
