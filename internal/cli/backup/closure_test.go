@@ -15,6 +15,8 @@ import (
 // parts counts, by key, the changes that it is given. Each part of a transaction changes the key that names it.
 type parts map[string]int
 
+func (parts) Accept() {}
+
 func (n parts) Apply(changes []byte) error {
 	return eachChange(changes, func(c *record.Change, _ []byte) { n[string(c.Key)]++ })
 }

@@ -21,6 +21,8 @@ type overlay struct {
 	path    string // of a file that is open only while in use, since a restore has an overlay for every partition
 	waiting []byte // to be added to it
 	cleared bool   // so nothing of the snapshot is left, as layOver has found
+
+	records, accepted int
 }
 
 const overlayBufferBytes = 32 << 10
@@ -37,6 +39,7 @@ func (o *overlay) close() { _ = os.Remove(o.path) }
 
 // Apply adds one record's changes.
 func (o *overlay) Apply(changes []byte) error {
+	o.records++
 	o.waiting = append(binary.AppendUvarint(o.waiting, uint64(len(changes))), changes...)
 	if len(o.waiting) < overlayBufferBytes {
 		return nil
@@ -49,6 +52,9 @@ func (o *overlay) Apply(changes []byte) error {
 	o.waiting = nil
 	return errors.Join(err, file.Close())
 }
+
+// Accept has layOver pass over what does not fit in the records so far, as nodes do (partition/unfit.go).
+func (o *overlay) Accept() { o.accepted = o.records }
 
 // memoryAfter returns what keys take that took so much before layOver.
 func (o *overlay) memoryAfter(before, growth int64) int64 {
@@ -106,7 +112,7 @@ func (o *overlay) layOver(old blocks, add func([]byte) error) (growth int64, err
 	if !o.cleared {
 		before = keys.Bytes()
 	}
-	if err := o.each(keys.Apply); err != nil {
+	if err := o.applyTo(keys); err != nil {
 		return 0, err
 	}
 	for keys.Reclaim() { // or what was deleted would count as memory
@@ -121,6 +127,17 @@ func (o *overlay) layOver(old blocks, add func([]byte) error) (growth int64, err
 		}
 	}
 	return growth, nil
+}
+
+func (o *overlay) applyTo(keys *store.Store) error {
+	applied := 0
+	return o.each(func(changes []byte) error {
+		err := keys.Apply(changes)
+		if applied++; applied <= o.accepted {
+			return nil
+		}
+		return err
+	})
 }
 
 // each visits every record's changes.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/store"
 )
@@ -44,7 +45,7 @@ func TestAnOverlayGivesWhatApplyingEveryChangeGives(t *testing.T) {
 		old, want, got := store.New(arena, 1), store.New(arena, 1), store.New(arena, 1)
 		o, err := newOverlay(t.TempDir())
 		must(err)
-		for _, to := range []applier{old, o} {
+		for _, to := range []applier{inStore{old}, o} {
 			for range 400 {
 				changes := randomChanges(r, exists)
 				must(to.Apply(changes))
@@ -98,5 +99,36 @@ func TestKeysThatComeBackAfterAFlushTakeTheirMemoryAgain(t *testing.T) {
 	growth, err := o.layOver(func(add func([]byte) error) error { return addKeys(old, add) }, func([]byte) error { return nil })
 	if got, want := o.memoryAfter(old.Bytes(), growth), old.Bytes(); err != nil || got < want*9/10 || got > want*11/10 {
 		t.Errorf("they are said to take %d bytes, and take %d: %v", got, want, err)
+	}
+}
+
+func TestOnlyARecoveryAfterItExcusesAChangeThatDoesNotFit(t *testing.T) {
+	misfit := func(l *testLog) *testLog {
+		l.seq++
+		change := record.Change{Op: record.Touch, Key: []byte("absent"), Deadline: 1}
+		l.records = append(l.records, record.Finish(change.Append(record.Start(nil)), record.KindChanges, l.seq, 100))
+		return l
+	}
+	start, recovery := func() *testLog { return new(testLog).branch(100, record.Branch{}).write(100) }, record.Branch{Lossy: true}
+	for l, restores := range map[*testLog]bool{
+		misfit(start()).branch(100, recovery).write(100):        true,
+		misfit(start()).branch(100, record.Branch{}).write(100): false,
+		misfit(start().branch(100, recovery)).write(100):        false,
+	} {
+		o, err := newOverlay(t.TempDir())
+		var base history.Base
+		for i := 0; i < len(l.records) && err == nil; i++ {
+			err = advance(&base, o, record.Index(i+1), l.records[i], l.branches)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		keys := 0
+		_, err = o.layOver(func(func([]byte) error) error { return nil }, func(block []byte) error {
+			return eachChange(block, func(*record.Change, []byte) { keys++ })
+		})
+		if (err == nil) != restores || restores && keys != 4 {
+			t.Errorf("%+v gave %d keys and %v", l.branches, keys, err)
+		}
 	}
 }

@@ -38,7 +38,11 @@ type replay struct {
 }
 
 // An applier takes the changes of one record after another.
-type applier interface{ Apply(changes []byte) error }
+type applier interface {
+	Apply(changes []byte) error
+	// Accept says that a recovery has taken the keys as they are, though some changes so far may not have fitted them.
+	Accept()
+}
 
 // A Moment is a time of day.
 type Moment struct {
@@ -157,6 +161,10 @@ func advance(base *history.Base, keys applier, i record.Index, rec record.Record
 	case record.KindChanges:
 		base.Ledger.Advance(i, rec)
 		return keys.Apply(rec.Body())
+	case record.KindBranch:
+		if rec.Branch(i).Lossy {
+			keys.Accept()
+		}
 	case record.KindConsumer:
 		c := rec.Consumer()
 		base.Consumers = slices.DeleteFunc(base.Consumers, func(old record.Consumer) bool { return old.Name == c.Name })

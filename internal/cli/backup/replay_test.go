@@ -11,6 +11,10 @@ import (
 	"example.com/baton/internal/storage/store"
 )
 
+type inStore struct{ *store.Store }
+
+func (inStore) Accept() {}
+
 // testLog follows a backup that was taken at time 100.
 type testLog struct {
 	branches record.FailoverLog
@@ -54,7 +58,7 @@ func TestAMomentIsReachedExactlyOrRefused(t *testing.T) {
 	} {
 		arena := store.NewArena()
 		keys := store.New(arena, 0)
-		r := newReplay(history.Base{Point: record.Point{Index: 1}, TimeMs: 100, Branches: c.log.branches[:1]}, keys, Moment{Ms: c.atMs}, 0)
+		r := newReplay(history.Base{Point: record.Point{Index: 1}, TimeMs: 100, Branches: c.log.branches[:1]}, inStore{keys}, Moment{Ms: c.atMs}, 0)
 		var err error
 		for done := false; !done && err == nil; { // a record at a time
 			done, err = r.add(&history.Sequel{
@@ -91,7 +95,7 @@ func TestAMomentThatCameTwiceIsReachedOnceOneIsNamed(t *testing.T) {
 		reach := func(again record.Index) (int, error) {
 			keys := store.New(arena, 0)
 			defer keys.Close()
-			r := newReplay(history.Base{Point: record.Point{Index: 1}, TimeMs: 100, Branches: c.log.branches[:1]}, keys, c.at, again)
+			r := newReplay(history.Base{Point: record.Point{Index: 1}, TimeMs: 100, Branches: c.log.branches[:1]}, inStore{keys}, c.at, again)
 			_, err := r.add(&history.Sequel{Branches: c.log.branches, Saved: record.Index(len(c.log.records)), First: 2, Run: record.Run(slices.Concat(c.log.records[1:]...))})
 			return keys.Len(), err
 		}
