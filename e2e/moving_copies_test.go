@@ -162,3 +162,18 @@ func TestImportReplacesNothingWithASourceThatHasRestarted(t *testing.T) {
 		t.Error("the last copy is gone")
 	}
 }
+
+func TestImportReplacesNothingWithASourceThatIsFlushedBeforeItsSnapshot(t *testing.T) {
+	m := newMove(t)
+	s, app := m.source("--repl-diskless-sync-delay", "600"), m.baton(0)
+	m.do(s.client, "SET cart 1")
+	m.do(app, "SET cart 1")
+	importing := m.start("import", "--replace", "--until", "now", s.url)
+	soon(t, "it to ask for a snapshot", func() bool { return strings.Contains(s.client.Info(m.ctx, "replication").Val(), "wait_bgsave") })
+	m.do(s.client, "FLUSHALL")
+	m.do(s.client, "CONFIG SET repl-diskless-sync-delay 0")
+	importing.fails("flushed")
+	if app.Get(m.ctx, "cart").Val() != "1" {
+		t.Error("the last copy is gone")
+	}
+}

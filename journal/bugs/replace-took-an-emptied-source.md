@@ -8,6 +8,8 @@
 
 **Fix.** Until the old keys are replaced, a link to another run of a server stops the import. A file named `*.base.rdb` is refused.
 
-**Test.** `TestImportReplacesNothingWithASourceThatHasRestarted`, and a case of `TestImportFromFiles`.
+A later tester (a model) got the same loss from a `FLUSHALL`, which leaves the run id as it is and need not break the link. So the import also compares the counts of flushes, at each link and once the snapshot has come.
 
-**Cost.** A failover of the source before its first snapshot also stops such an import.
+**Test.** `TestImportReplacesNothingWithASourceThatIsFlushedBeforeItsSnapshot`, `TestImportReplacesNothingWithASourceThatHasRestarted`, and a case of `TestImportFromFiles`.
+
+**Cost.** A failover of the source, or a flush of any of its databases, before its first snapshot also stops such an import.

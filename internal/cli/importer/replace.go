@@ -53,18 +53,31 @@ func newReplacement(shards int) *replacement {
 	return r
 }
 
-// checkSameServer keeps the old keys from being replaced by those of a server that may have come back empty.
-func (s *shard) checkSameServer(link *redisio.Conn) error {
+// emptyings changes whenever a server may have lost all its keys.
+type emptyings struct {
+	run     string
+	flushes int64
+}
+
+// checkNotEmptied keeps the old keys from being replaced by those of a server that may have lost its own since it was
+// first asked.
+func (s *shard) checkNotEmptied() error {
 	if s.replacement == nil {
 		return nil
 	}
-	reply, err := link.Call("INFO", "server")
+	conn, err := s.dialSource()
 	if err != nil {
 		return sourceError{err}
 	}
-	run := redisio.ParseInfo(reply)["run_id"]
-	if s.firstRun = cmp.Or(s.firstRun, run); run != s.firstRun {
-		return s.keep("it has been restarted or replaced before its snapshot came, and may have lost keys")
+	defer conn.Close()
+	reply, err := conn.Call("INFO", "all")
+	if err != nil {
+		return sourceError{err}
+	}
+	info := redisio.ParseInfo(reply)
+	now := emptyings{info["run_id"], info.Calls("flushall") + info.Calls("flushdb")}
+	if s.atFirst = cmp.Or(s.atFirst, now); now != s.atFirst {
+		return s.keep("it has been restarted, replaced or flushed before its snapshot came, and may have lost keys")
 	}
 	return nil
 }
@@ -78,6 +91,9 @@ func (s *shard) receive(ctx context.Context, link io.Reader, held *spool) (sent,
 	}
 	sent = rdb.NewFile(io.TeeReader(link, held))
 	if _, err := checkSnapshot(sent); err != nil {
+		return nil, nil, err
+	}
+	if err := s.checkNotEmptied(); err != nil {
 		return nil, nil, err
 	}
 	_ = held.add(nil, io.EOF)

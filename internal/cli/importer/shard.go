@@ -41,7 +41,7 @@ type shard struct {
 	database    int    // that the stream has selected
 	written     map[int]bool
 	replacement *replacement // nil unless the cluster still has its old keys
-	firstRun    string       // the run id of the server that was first asked to replace them
+	atFirst     emptyings    // of the server that was first asked to replace them
 	transaction *transaction // nil outside one
 	stale       staleKeys
 	copyRefused bool                // so the next are waited for, which tells a full disk from other refusals
@@ -107,12 +107,12 @@ func (s *shard) run(ctx context.Context) (err error) {
 func (s *shard) follow(ctx, linking context.Context, p redisio.Primary) (err error) {
 	s.from, s.dialSource = nil, func() (*redisio.Conn, error) { return s.Redis.DialPrimary(linking, &p, redisio.DefaultPatience) }
 	s.backToFork(&p)
+	if err := s.checkNotEmptied(); err != nil {
+		return err
+	}
 	link, err := s.dialSource()
 	if err != nil {
 		return sourceError{err}
-	}
-	if err := s.checkSameServer(link); err != nil {
-		return err
 	}
 	if err := s.greet(link); err != nil {
 		return sourceError{err}
