@@ -28,6 +28,7 @@ type cutOff struct {
 	askedAt    time.Time
 	asideUntil time.Time
 	turns      int
+	heldAt     time.Time // when a snapshot last held a repeat back
 	// asideFrom is the member list when it last stepped aside. Until that changes, the partitions that it has not claimed since have other owners.
 	asideFrom []string
 }
@@ -64,14 +65,25 @@ func (g *group) watchReach(now time.Time) {
 
 // mayStepAside holds back a repeat, which also waits for the snapshots that are arriving, since it would begin them again.
 func (g *group) mayStepAside(now time.Time) bool {
-	since := now.Sub(g.asideUntil)
-	return since > turnMemory || since >= cutOffAfter<<g.turns && !slices.ContainsFunc(g.c.streams, func(s *stream) bool {
+	if !g.repeats(now) {
+		return true
+	}
+	if slices.ContainsFunc(g.c.streams, func(s *stream) bool {
 		return s != nil && s.claimed && s.delivered.NeedsSnapshot && s.request != nil && !s.request.unreached
-	})
+	}) {
+		g.heldAt = now
+		return false
+	}
+	return now.Sub(g.asideUntil) >= cutOffAfter<<g.turns
+}
+
+// repeats reports whether the last turn is remembered. No snapshot outlasts that, however long it takes.
+func (g *group) repeats(now time.Time) bool {
+	return min(now.Sub(g.asideUntil), now.Sub(g.heldAt)) <= turnMemory
 }
 
 func (g *group) stepAside(now time.Time) {
-	if g.turns = min(g.turns+1, mostTurns); now.Sub(g.asideUntil) > turnMemory {
+	if g.turns = min(g.turns+1, mostTurns); !g.repeats(now) {
 		g.turns = 0
 	}
 	g.asideUntil, g.asideFrom = now.Add(asideFor), g.members

@@ -30,3 +30,17 @@ func TestAProcessStepsAsideEverMoreRarelyAndNotAgainDuringASnapshot(t *testing.T
 		t.Errorf("it waits %v s, want %v", waits, want)
 	}
 }
+
+func TestNoRepeatCutsALongSnapshotShort(t *testing.T) {
+	s := &stream{claimed: true, request: &request{}, delivered: Position{NeedsSnapshot: true}}
+	g, now := &group{c: &Consumer{streams: []*stream{s}}}, time.Now()
+	g.stepAside(now)
+	for minutes := range 120 {
+		if now = now.Add(time.Minute); g.mayStepAside(now) {
+			t.Fatalf("it steps aside again after %d minutes", minutes+1)
+		}
+	}
+	if s.delivered.NeedsSnapshot = false; !g.mayStepAside(now) {
+		t.Error("it keeps its share after the snapshot")
+	}
+}

@@ -58,6 +58,11 @@ func (f *fleet) add(i int) {
 	n := &fleetNode{machine: f.world.NewMachine(name), Profile: partmap.Profile{
 		Name: name, Addr: name + ":7000", PeerAddr: name + ":8000", Machine: fmt.Sprint("m", machine), Zone: fmt.Sprint("z", machine%3),
 	}}
+	f.nodes = append(f.nodes, n)
+	f.boot(i, n, i == 0)
+}
+
+func (f *fleet) boot(i int, n *fleetNode, founds bool) {
 	cfg := node.Config{
 		Profile: n.Profile, Join: []string{"n0:8000"}, Log: slog.New(slog.DiscardHandler), Arena: store.NewArena(),
 		Workers: 1, MaxConnections: node.DefaultMaxConnections,
@@ -70,12 +75,11 @@ func (f *fleet) add(i int) {
 	f.Cleanup(cfg.Arena.Close)
 	n.process = n.machine.Boot()
 	n.meter.Host = n.process
-	f.nodes = append(f.nodes, n)
 	n.process.Go(func() {
 		clients, clientsErr := n.process.Listen(n.Addr)
 		peers, peersErr := n.process.Listen(n.PeerAddr)
 		var err error
-		if n.Node, err = node.Start(&n.meter, cfg, clients, peers); err == nil && i == 0 {
+		if n.Node, err = node.Start(&n.meter, cfg, clients, peers); err == nil && founds {
 			_, err = n.Admin(admin.Request{Op: admin.OpInit, Init: &f.init})
 		}
 		if err = errors.Join(clientsErr, peersErr, err); err != nil {

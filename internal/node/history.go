@@ -24,6 +24,11 @@ func (m *member) seekHistory(d *partition.Duties) {
 				"partition", a.Partition, "silent", m.view.Load().Names(a.Silent))
 			continue
 		}
+		if a.Awaited && !a.Damaged {
+			m.cfg.Log.Warn("any stream that needs older history waits for silent nodes: bring them back, or remove them",
+				"partition", a.Partition, "silent", m.view.Load().Names(a.Silent))
+			continue
+		}
 		// After a restart, every copy that had trimmed ends its search like this. It is news only with damage or a
 		// silent node.
 		level := slog.LevelDebug

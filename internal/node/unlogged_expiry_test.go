@@ -6,14 +6,17 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"example.com/baton/internal/node"
+	"example.com/baton/internal/testing/known"
 )
 
 const unloggedKeys = 3000
 
 // newChokedFleet returns one whose disks and journals are full, and when its keys fall due.
-func newChokedFleet(t *testing.T) (f *fleet, due time.Duration) {
+func newChokedFleet(t *testing.T, adjust ...func(int, *node.Config)) (f *fleet, due time.Duration) {
 	const lifetime = 30 * time.Second
-	f = newFleet(t, 3, 1)
+	f = newFleet(t, 3, 1, adjust...)
 	f.awaitSettled()
 	due = f.world.Now() + lifetime
 	f.want("$-1", "EVAL", "for i = 1, ARGV[1] do redis.call('SET', KEYS[1] .. i, 'v', 'PX', ARGV[2]) end", "1", "{a}",
@@ -66,4 +69,41 @@ func TestExpiriesThatReadsLeftComeBeforeTheNextWrite(t *testing.T) {
 			join()
 		})
 	}
+}
+
+func TestExpiriesThatReadsLeftComeBeforeTheFirstWriteAfterARestartOfAllNodes(t *testing.T) {
+	f, due := newChokedFleet(t)
+	f.run(due + 2*time.Second - f.world.Now())
+	f.want("$-1", "GET", "{a}1")
+	for i, n := range f.nodes {
+		n.process.Kill()
+		n.freeDisk()
+		f.boot(i, n, false)
+	}
+	f.run(ms)
+	f.clients(f.nodes[0], 30, func(i int) { // so that some are parked at the new active
+		for f.call(f.nodes[i%3], "DEL", fmt.Sprint("{spare}", 300-i)) != ":1" {
+			f.nodes[0].process.Sleep(ms / 10)
+		}
+		if expired := f.expired(); expired != unloggedKeys {
+			t.Errorf("a delete came after %d of %d expiries", expired, unloggedKeys)
+		}
+	})()
+}
+
+func TestKnownIssueADeleteThatHasRoomPassesExpiriesThatHaveNone(t *testing.T) {
+	f, due := newChokedFleet(t, func(i int, cfg *node.Config) { cfg.JournalBytes += int64(min(i, 1)) << 18 })
+	f.run(due + 2*time.Second - f.world.Now())
+	f.want("$-1", "GET", "{a}1")
+	f.nodes[0].freeDisk() // the others' journals are larger, and have room for deletes
+	f.run(3 * time.Second)
+	f.want(":1", "DEL", "{spare}300")
+	known.Issue(t, f.expired() == 0, "a delete came after %d of %d expiries", f.expired(), unloggedKeys)
+}
+
+func (f *fleet) expired() (keys uint64) {
+	for _, n := range f.nodes {
+		keys += n.arena.Expired()
+	}
+	return keys
 }

@@ -6,8 +6,8 @@
 
 **Cause.** A process steps aside again when one that may have taken its share leaves the list. It cannot tell a stall from that one's own stepping aside, so they took turns every 12 s.
 
-**Fix.** A repeat waits for the process's snapshots, and twice as long each time.
+**Fix.** A repeat waits for the process's snapshots, and twice as long each time. At first a turn was forgotten after ten minutes, so a longer snapshot still began again. Now it is remembered for as long as a snapshot holds the next back.
 
-**Test.** `TestAProcessStepsAsideEverMoreRarelyAndNotAgainDuringASnapshot`.
+**Test.** `TestAProcessStepsAsideEverMoreRarelyAndNotAgainDuringASnapshot`, `TestNoRepeatCutsALongSnapshotShort`.
 
-**Cost.** After several turns, a share whose taker has stalled can wait 320 s, or ten minutes during a snapshot. A snapshot that takes over ten minutes is still begun again while the cut lasts.
+**Cost.** After several turns, a share whose taker has stalled can wait 320 s, or until a snapshot has ended.

@@ -29,10 +29,10 @@ A starved node also [heard of no deletes](starved-node-heard-no-deletes.md).
 A read that shows a key gone logged its expiry, which holds the value. With no room for that, it got an error. Now it is answered, and its expiries are undone. Logging them did two things:
 
 - **It kept the key from coming back** under an active with an earlier time. So a read leaves an expiry only if the log has reached its deadline, or that is a second old. A partition's time goes back by 250 ms at most for a change of active, and as much for a restart. In that first second the read waits.
-- **It put the expiry before later writes.** So once there is room, a write first logs all that are due. Replicas note the shortage too, so a new active does the same.
+- **It put the expiry before later writes.** So once there is room, a write first logs all that are due. Replicas note the shortage too, so a new active does the same. So does a node that starts with its journal in the last quarter, whose first write therefore waits for all due keys.
 
-We had rejected the second half before, because a delete would wait for expiries on a disk that needs the delete first. So a delete that has room when expiries have none goes ahead. So does any write after a restart of all nodes on freed disks.
-The expiry then comes later in the stream, as it does for a key that only `SCAN` has passed over. `e2e/known/expiry_logged_after_a_later_write.py` shows that after a restart.
+We had rejected the second half before, because a delete would wait for expiries on a disk that needs the delete first. So a delete that has room when expiries have none goes ahead.
+The expiry then comes later in the stream, as it does for a key that only `SCAN` has passed over. `TestKnownIssueADeleteThatHasRoomPassesExpiriesThatHaveNone` shows that.
 In such runs no key came back, each expiry came once with its value, and it came before the next write of its own key.
 
 | Also considered | Verdict |
@@ -43,4 +43,4 @@ In such runs no key came back, each expiry came once with its value, and it came
 
 A read still waits for room if it needs over 512 of a hash's fields to expire first. None of the usual reads of a hash does.
 
-**Tests.** `TestReadsAreAnsweredWhenEveryJournalIsNearlyFull`, `TestAReadLeavesAnExpiryUnloggedOnlyOnceNoActiveCouldShowTheKey`, `TestExpiriesThatReadsLeftComeBeforeTheNextWrite`.
+**Tests.** `TestReadsAreAnsweredWhenEveryJournalIsNearlyFull`, `TestAReadLeavesAnExpiryUnloggedOnlyOnceNoActiveCouldShowTheKey`, `TestExpiriesThatReadsLeftComeBeforeTheNextWrite`, `TestExpiriesThatReadsLeftComeBeforeTheFirstWriteAfterARestartOfAllNodes`.

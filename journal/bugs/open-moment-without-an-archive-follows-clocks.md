@@ -6,7 +6,9 @@
 
 **Cause.** Each partition is cut by its own active's clock, and those can be further apart than a write takes.
 
-**Why the tool cannot fix it.** The logs do not say which of two writes in different partitions came first. Within the clocks' distance, either order leaves the same records. So the only sure cut is a gap in all writes that is longer than that distance, and a busy cluster has none.
-Stepping back to one would give up any number of writes that the operator asked for. The nodes could make each write wait out that distance, up to 250 ms, or pause all writes now and then and note the places. The latter is what an archive does.
+**Why the tool cannot fix it.** Take one write in each of two partitions, stamped T − 1 ms and T + 1 ms. In one run the clocks agree, and the first caused the second. In another the second partition's clock is 5 ms ahead, and its write caused the first. Both leave the same logs. So a cut that is right for both has both writes or neither.
+That holds for any two writes that are nearer than the clocks can differ, and on a busy cluster such pairs link every write to the next. The only sure cuts are then all or nothing.
+
+The nodes would have to log more. They could make each write wait out the clocks' distance, which is up to 250 ms, or pause all writes now and then and store the places. An archive does the latter. Doing it in the logs needs a new format level, and neither has been built.
 
 **Test.** `e2e/known/moment_has_an_effect_without_its_cause.py` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Test.** `TestValuesAtEveryBoundaryMoveInAndBack`.
 
-**Cost.** Earlier servers misread that payload of `DUMP`, as they would that of Valkey 9.1.
+**Cost.** Earlier servers misread that payload of `DUMP`, as they would that of Valkey 9.1. `e2e/known/dump_misleads_an_older_server.py` is expected to fail.

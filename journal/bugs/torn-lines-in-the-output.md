@@ -10,6 +10,7 @@
 
 **What remains.** The line can still be cut if `cat` gets `SIGKILL` too, or cannot be started: without Linux or a temporary folder. [Baton itself](pipe-lines-cut-without-a-shell.md) now stands in for `cat`.
 Only a pipe that holds the whole line would close that. We asked for one of 8 MiB, and Linux refused: above `fs.pipe-max-size` it takes `CAP_SYS_RESOURCE`.
+So no fix exists. The end of a line that is longer than the pipe can enter it only after the reader has taken the start. If every writer is killed between the two, the reader has a cut line.
 
 **Test.** `TestEveryCutOfATextLineIsKnownAsTorn`, `TestALineLongerThanAPipeOutlivesItsRun`.
 

@@ -38,4 +38,7 @@ def spoil_a_snapshot(spoil):
     spoil(next(dest.glob("snapshots/**/partition-*")))
     reported = reports_a_mark()
     result = restore()
-    rig.finish(reported and result.returncode, f"a later mark was {'' if reported else 'not '}reported, and a restore exited with {result.returncode}")
+    rig.finish(
+        reported and result.returncode,
+        f"a later mark was {'' if reported else 'not '}reported, and a restore exited with {result.returncode}",
+    )

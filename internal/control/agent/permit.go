@@ -38,6 +38,8 @@ type permitting struct {
 	polledAt      host.Instant // when this node was last asked for its word
 	held          heldFence
 	lapsed        bool // as the log was last told
+
+	awakeAt, ledSince host.Instant // for noteTouch
 }
 
 // permitAsk asks a node for grants.
@@ -94,6 +96,7 @@ func (a *Agent) limitPermit(now host.Instant) {
 // keepPermit renews the permit when that is due. It runs with each heartbeat.
 func (a *Agent) keepPermit(now host.Instant) {
 	if a.limitPermit(now); a.permit.Until() == host.Never {
+		a.noteTouch(now)
 		return
 	}
 	a.held.note(a.told, a.host.Now())
@@ -124,6 +127,19 @@ func (a *Agent) keepPermit(now host.Instant) {
 			p.out.Task.Post() // which dials again
 		}
 	}
+}
+
+// noteTouch is for format level 3. A node has heard of any recovery once it has had a controller for a while, with no
+// pause. Just after one, it still takes the old controller for alive.
+func (a *Agent) noteTouch(now host.Instant) {
+	const while = timing.PermitTime / 4
+	if a.Controller() == 0 || now.Sub(a.awakeAt) >= while {
+		a.ledSince = now
+	}
+	if a.awakeAt = now; now.Sub(a.ledSince) >= while {
+		now = now.Add(while)
+	}
+	a.permit.SetInTouch(now)
 }
 
 // pollQuietly asks just enough voters.

@@ -13,7 +13,7 @@ import (
 )
 
 // SourcePatience is how long a copy waits for a node that may hold its older history and does not answer.
-// It asks that node later all the same, but streams are told meanwhile that the history is gone, unless a name is owed it.
+// It asks that node later all the same, but streams with Resync are told meanwhile that the history is gone, unless a name is owed it.
 const SourcePatience = time.Minute
 
 // round is what the other nodes have answered, when asked for the record just before the copy's pieces.
@@ -99,6 +99,8 @@ type Absence struct {
 	Silent  []partmap.NodeID
 	// Owed says that streams go on waiting for those, for a name's sake. Another Absence follows if they wait in vain.
 	Owed bool
+	// Awaited says that those without Resync do.
+	Awaited bool
 }
 
 // EndSearch follows SearchIsOver.
@@ -108,7 +110,7 @@ func (f *Files) EndSearch(l *log.Log, from Sources) Absence {
 	if o.excused || len(silent) == 0 {
 		o.gone = start
 	}
-	return Absence{from.Partition, start, l.BranchAt(start.Index), o.mending, silent, o.owed}
+	return Absence{from.Partition, start, l.BranchAt(start.Index), o.mending, silent, o.owed, o.awaited && len(silent) > 0 && !o.excused}
 }
 
 // Fetch is one request to one node for older history.

@@ -47,6 +47,8 @@ type older struct {
 	mending  bool            // a gap comes from damage
 	// owed says that a name needs what is absent, and a silent node may have it. Streams then go on waiting.
 	owed bool
+	// awaited says only the latter. The streams that have not said that a snapshot will do then wait.
+	awaited bool
 	// gone is the point up to which no name is owed the records. They were trimmed for a cause that outranks names, or
 	// a search found that another copy had trimmed them or that none has them.
 	gone record.Point
@@ -87,9 +89,10 @@ func (f *Files) horizon(l *log.Log) record.Point { return later(f.unwanted(l), f
 func (f *Files) LacksHistory(l *log.Log) bool { return l.PiecesStart().Index > f.horizon(l).Index }
 
 // TrimPoint is the earliest position that a stream may have. Between there and the floor, it waits.
-func (f *Files) TrimPoint(l *log.Log) record.Point {
+// A patient one waits for silent nodes, even if no name does.
+func (f *Files) TrimPoint(l *log.Log, patient bool) record.Point {
 	floor, horizon := l.Floor(), f.horizon(l)
-	if f.older.owed {
+	if f.older.owed || patient && f.older.awaited {
 		horizon = f.unwanted(l)
 	}
 	if floor.Index <= horizon.Index {
@@ -108,18 +111,17 @@ func (f *Files) Want(l *log.Log, after record.Seq) (lacked bool) {
 	return o.trimmed.Seq <= after && after < l.PiecesStart().Seq
 }
 
-// SetNeeded says whether any name needs what the copy lacks. It reports whether that has moved the trim point.
-func (f *Files) SetNeeded(needed bool, from Sources) (moved bool) {
+// SetNeeded says whether any name needs what the copy lacks, and whether any stream may. It reports whether that has moved a trim point.
+func (f *Files) SetNeeded(byName, byStream bool, from Sources) (moved bool) {
 	o := &f.older
-	owed := needed && !o.excused && len(f.Unrefused(from)) > 0
-	if owed == o.owed {
-		return false
-	}
-	o.owed = owed
-	if !owed {
+	possible := (byName || byStream) && !o.excused && len(f.Unrefused(from)) > 0
+	owed, awaited := byName && possible, byStream && possible
+	moved = owed != o.owed || awaited != o.awaited
+	if o.owed && !owed {
 		o.absent = record.Point{} // so that the search ends anew, and says so
 	}
-	return true
+	o.owed, o.awaited = owed, awaited
+	return moved
 }
 
 // Bounds is what a copy knows of history that it no longer has, and that its other files do not show.

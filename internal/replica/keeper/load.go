@@ -79,6 +79,9 @@ func (k *Keeper) findSources(inventory *history.Inventory, found *journal.Found,
 		}
 		s.copy = k.Copies.Get(record.PartitionID(p))
 		s.copy.AwaitLoad(s.entries)
+		if k.Journal != nil && k.journalIsNearlyFull() {
+			s.copy.OweDueExpiries()
+		}
 		k.sources = append(k.sources, &s)
 	}
 	return err

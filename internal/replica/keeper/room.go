@@ -57,12 +57,14 @@ type room struct {
 	starveAt host.Instant // unless the reserve is whole again by then
 }
 
+func (k *Keeper) journalIsNearlyFull() bool { return k.Journal.Used() > k.Journal.Size()*3/4 }
+
 // Full says whether the disk or the history has no room for more data.
 func (k *Keeper) Full() admit.Shortage {
 	full := k.diskIsFull()
 	staysFull := k.settle(full && !k.mayTrim() && !k.readersFillDisk())
 	switch size := k.Journal.Size(); {
-	case full && k.Journal.Used() > size*3/4:
+	case full && k.journalIsNearlyFull():
 		return admit.CommitsOnly
 	case full && k.Journal.Used() > size/2 && !staysFull:
 		return admit.DeletesUntilTrim

@@ -103,3 +103,24 @@ func TestHistoryThatAllHaveRefusedIsNotAwaitedAfterARestart(t *testing.T) {
 		}
 	}
 }
+
+func TestAPatientStreamWaitsUntilTheSilentNodeIsRemovedOrAPeerHasTrimmed(t *testing.T) {
+	for _, answer := range []files.Supply{files.NeverHad, files.TrimmedOut} {
+		c, m := seeker(piece(1, 14, 15))
+		c.env.raised.Store(&partmap.Raise{Level: format.Level4})
+		m.Node(3).Down = true
+		gone := func() bool {
+			for minutes := range 6 {
+				c.search(m, 1+host.Instant(minutes)*host.Instant(files.SourcePatience), func(partmap.NodeID) files.Supply { return answer })
+			}
+			_, gone := (&Stream{copy: c, from: 5, patient: true}).reach(0)
+			return gone
+		}
+		if gone() != (answer == files.TrimmedOut) {
+			t.Errorf("after the answer %v, gone is %t", answer, gone())
+		}
+		if m.Nodes = m.Nodes[:2]; !gone() {
+			t.Error("the history is awaited from a node that has been removed")
+		}
+	}
+}

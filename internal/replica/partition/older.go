@@ -13,7 +13,7 @@ import (
 
 func (c *Copy) lacksHistory() bool { return c.files.LacksHistory(&c.log) }
 
-func (c *Copy) trimPoint() record.Point { return c.files.TrimPoint(&c.log) }
+func (c *Copy) trimPoint() record.Point { return c.files.TrimPoint(&c.log, false) }
 
 // holdOlder looks after the changes that a name needs, and that this copy does not have.
 //
@@ -28,7 +28,8 @@ func (c *Copy) holdOlder(m *partmap.Map) {
 			needed = needed || lacked
 		}
 	}
-	if moved := c.files.SetNeeded(needed, c.sources(m)); moved {
+	lacks := c.formatLevel() >= format.Level4 && c.files.MaySearch(&c.log) && c.files.Bounds().Gone.Index < c.log.PiecesStart().Index
+	if moved := c.files.SetNeeded(needed, lacks, c.sources(m)); moved {
 		c.historyMoved()
 	}
 }
@@ -101,12 +102,13 @@ func (s *Stream) reach(next record.Index) (_ record.Index, gone bool) {
 	if next > c.log.Base.Index { // in memory, and the trim point is cold
 		return next, false
 	}
+	trimmed := c.files.TrimPoint(&c.log, s.patient)
 	// Records that the stream was only going to skip are not missed.
-	if trimmed := c.trimPoint(); next == 0 || s.sought && next <= trimmed.Index && s.from >= trimmed.Seq {
+	if next == 0 || s.sought && next <= trimmed.Index && s.from >= trimmed.Seq {
 		return c.log.Locate(s.from), s.from < trimmed.Seq
 	}
 	if next <= c.log.Floor().Index {
-		return 0, next <= c.trimPoint().Index
+		return 0, next <= trimmed.Index
 	}
 	return next, false
 }

@@ -58,7 +58,8 @@ func (c *Copy) mayBeGivenUp() bool {
 	if c.env.view.Load() == nil || c.log.Last.Seq == 0 {
 		return false
 	}
-	lapsed := !c.env.Permit.Covers(c.env.Host.Now()) // first, since a permit comes after its map
+	now := c.env.Host.Now()
+	lapsed := !c.env.Permit.Covers(now) || c.env.HistoryAge != 0 && c.env.Permit.lostTouch(now) // first, since a permit comes after its map
 	m := c.env.view.Load()
 	return lapsed || !m.Live(c.env.Self) || c.unvetted(m)
 }

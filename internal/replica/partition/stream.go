@@ -94,6 +94,7 @@ type Stream struct {
 	name     string
 	member   string // see StreamRequest
 	invested bool   // claims may spare its owner, until that commits
+	patient  bool   // it asked for history, and has not said that a snapshot will do
 	ended    Reason
 	from     record.Seq // where it opened
 	sought   bool       // it opened at a position, and so may start some records before that
@@ -153,14 +154,14 @@ func (c *Copy) OpenStream(q *StreamRequest, ready *Ready[*Stream], r *Request) (
 		}
 	}
 	s := &Stream{copy: c, epoch: c.seal, ready: ready, name: q.Name, from: o.Seq, past: q.Past, sought: q.Origin == FromPosition && !o.Snapshot}
-	s.member, s.invested = q.Member, q.Starved
+	s.member, s.invested, s.patient = q.Member, q.Starved, !q.Resync && q.Origin != FromNow
 	c.streams = append(c.streams, s)
 	s.unlist()
 	return s, o, Verdict{}, nil
 }
 
 func (c *Copy) decideRollback(q *StreamRequest, o *Opened) {
-	saved, floor := c.log.SavedPoint(), c.trimPoint()
+	saved, floor := c.log.SavedPoint(), c.files.TrimPoint(&c.log, !q.Resync)
 	switch {
 	case q.Past != 0:
 		o.Rollback, o.Snapshot = Unsupported, true

@@ -9,6 +9,7 @@ package partition
 //     read may have left. Only a delete that has room when they have none goes ahead, since it may be what frees the disk.
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -53,6 +54,13 @@ func (c *Copy) noteLeftExpiries(t *Tick) {
 	if due != 0 && due <= t.NowMs && slices.ContainsFunc(c.entry.Set, func(m partmap.Member) bool { return readsLackRoom(t.Full(m.Node)) }) {
 		c.goneMs = max(c.goneMs, t.NowMs)
 	}
+}
+
+// OweDueExpiries is for a copy whose reads may have left some before a restart. Its first write waits for all that are due.
+func (c *Copy) OweDueExpiries() {
+	c.lock()
+	defer c.unlock()
+	c.goneMs = math.MaxInt64
 }
 
 // owesExpiries reports whether a write must wait for any.

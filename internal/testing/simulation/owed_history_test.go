@@ -8,6 +8,7 @@ import (
 	"example.com/baton/internal/replica/files"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/testing/known"
 )
 
 // playWithAName has a name that reads nothing, from before a partition's history is written.
@@ -58,6 +59,19 @@ func TestANameIsOwedTheHistoryOfASilentNode(t *testing.T) {
 	})
 }
 
+func TestOnlyAStreamWithResyncGivesUpTheHistoryOfASilentNode(t *testing.T) {
+	playWithAName(t, admin.Init{Nodes: 5, Copies: 2, MinCopies: 2}, 1<<30, func(c *cluster) {
+		c.pipeline(c.active(), "CHANGES.FORGET 0 audit\r\n").expect("+OK")
+		healAndDrain(c, func(time.Duration) { c.expect(c.pass(3 * files.SourcePatience)) })
+		if c.trimPoint() == 0 {
+			c.violate("a stream with Resync waits too")
+		}
+		c.readOn(c.active(), new(partition.StreamRequest))
+		c.heal()
+		c.readFromTheStart()
+	})
+}
+
 func TestANameThatIsTooLateWaitsForNoDeadNode(t *testing.T) {
 	playWithAName(t, admin.Init{Nodes: 8, Copies: 3, MinCopies: 2}, 1<<20, func(c *cluster) {
 		var holders []*server
@@ -72,4 +86,14 @@ func TestANameThatIsTooLateWaitsForNoDeadNode(t *testing.T) {
 			c.violate("streams wait for history that every copy had trimmed")
 		}
 	})
+}
+
+func TestKnownIssueAStreamIsSilentWhileOnlyADeadNodeHasItsHistory(t *testing.T) {
+	var at partition.StreamRequest
+	playWithAName(t, admin.Init{Nodes: 5, Copies: 2, MinCopies: 2}, 1<<30, func(c *cluster) {
+		healAndDrain(c, func(time.Duration) { c.expect(c.pass(2 * files.SourcePatience)) })
+		at = partition.StreamRequest{}
+		c.readOn(c.active(), &at)
+	})
+	known.Issue(t, at.Seq == 0, "after two minutes it has got %d changes", at.Seq)
 }
