@@ -369,3 +369,13 @@ func TestTheWayBackKeepsASnapshotThatItHadNoTimeToCommit(t *testing.T) {
 	m.cli(untilNow(fillBack("back", s.url))...)
 	m.wantSame("after the next run", m.contents(s.client), m.contents(m.baton(0)))
 }
+
+func TestAnImportSealsAfterTheNodeThatItWasGivenHasGone(t *testing.T) {
+	m := newMove(t)
+	s := m.source()
+	importing := m.importing(s, "--seal", "--addr", m.Addrs()[0])
+	m.Node(0).Kill()
+	m.lock(s.client)
+	importing.signal(syscall.SIGINT)
+	m.must(importing.wait())
+}

@@ -37,6 +37,9 @@ func addrsUp(status *admin.Status) (addrs []string) {
 	return addrs
 }
 
+// Addrs is Client.Addrs.
+func (t *Tracker) Addrs() []string { return t.current.Load().Addrs() }
+
 // Status is Client.Status.
 func (t *Tracker) Status(ctx context.Context) (*admin.Status, error) {
 	return t.current.Load().Status(ctx)

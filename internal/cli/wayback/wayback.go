@@ -157,7 +157,7 @@ func (f *follower) streams() changes.Config {
 
 // nameless is for reading a cluster's streams without moving the way back's name.
 func nameless(cfg changes.Config, cluster *clusterReader) changes.Config {
-	cfg.Name, cfg.Partitions, cfg.Cluster = "", nil, cluster.status.Cluster
+	cfg.Name, cfg.Partitions, cfg.Cluster, cfg.Addrs = "", nil, cluster.status.Cluster, cluster.nodes.Addrs()
 	return cfg
 }
 
