@@ -12,4 +12,4 @@ The same holds for a majority of the voters and their map.
 |---|---|
 | Wait for all three | One node that a power cut kills would stop its partitions until an operator came, and three old disks would pass all the same. |
 | Record each write outside its set too | That is one more copy. |
-| Wait for the third node if it is up | It would narrow the gap, but every restart would go at the pace of its slowest load. Not built. |
+| Wait for the third node if it is up | [Built](old-disks-outran-a-current-one.md). It cannot help while that node is away. |

@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/storage/record"
@@ -39,12 +40,31 @@ func (d *draft) recover(p record.PartitionID, e *partmap.Entry, answers []answer
 	if members == 0 || sound < 2 && (len(answers) < members || (sound == 0 || members-sound > 1) && d.m.HasServed(p)) {
 		return partmap.Entry{}, false
 	}
+	if slices.ContainsFunc(e.Set, func(m partmap.Member) bool { return d.awaitsLoad(m, answers) }) {
+		return partmap.Entry{}, false
+	}
 	// An old disk loses by its epochs, unless it is from a recovery that the map has forgotten.
 	stale := func(a answer) bool { return a.Seq == 0 || a.Branch.Epoch() < d.m.ForcedEpoch(p) }
 	if d.m.ForcedEpoch(p) != 0 && len(rivals(slices.DeleteFunc(slices.Clone(answers), stale))) > 1 {
 		return partmap.Entry{}, false
 	}
 	return d.recovered(p, e, d.highest(p, answers).from, partmap.Recovery), true
+}
+
+// longestLoad is how long after a member's start a recovery waits for its copy.
+const longestLoad = 2 * time.Minute
+
+// awaitsLoad reports whether a member's answer is on its way. Both others may have old disks, which load sooner.
+func (d *draft) awaitsLoad(m partmap.Member, answers []answer) bool {
+	if n := d.m.Node(m.Node); n == nil || n.Down || m.IsPlaceholder() || answered(answers, m.Node) {
+		return false
+	}
+	r, until := d.reportOf(m.Node), max(d.began, d.state(m.Node).bootedAt).Add(longestLoad)
+	if r != nil && !r.Loading || d.now >= until {
+		return false
+	}
+	d.again = min(d.again, until)
+	return true
 }
 
 // highest returns the answer with the longest log. Among equals a damaged copy comes last,
