@@ -6,25 +6,33 @@
 
 **Cause.** By design, a gateway ran these commands, and `DEL`, `UNLINK`, `EXISTS` and `TOUCH`, as one request for each slot.
 
-**Tried, and undone.** de699991 ran them as transactions across partitions, whose [reads log nothing](reads-across-partitions-filled-disks.md). Transactions that share a partition run one at a time, so long pipelines still had to be split: 4,000 pairs of `INCR` and `MGET` took 5,098 round trips where 200 are allowed. A tester of that commit (a model) then found worse than the bug, with no fault:
+**Fix.** They run as transactions across partitions. That alone was tried in de699991 and undone, since its tester (a model) found worse than the bug. Each find now has its own fix:
 
-- go-redis on its defaults applied short pipelines of contended `DEL`s two or three times, with no error.
-- 37 of 249 `MGET`s of a cache that was being written got `UNAVAILABLE`. After two looks a read takes loans, so readers exclude each other.
-- Half of 50 clients' overlapping `MSET`s were refused, and fewer were served as clients were added.
-- Beside a node of v0.4.0, a `DEL` of five keys of 11 MB was refused, since that node makes values travel.
+| With de699991 | Fix | Now |
+|---|---|---|
+| 50 clients' overlapping `MSET`s: 59 served in 3 s, 59 refused | One that has met another places a stake in each partition, in memory, and borrows only when no older one is in its way (`across/turns.go`). | 819 of 50 keys each, none refused |
+| 190 clients' `MGET`s of ten busy counters: 211 served, 11,692 refused | A read whose keys have changed holds them against writes for its next look. Readers share holds (`ledger/holds.go`). | 12,667, none refused |
+| go-redis applied short pipelines of contended `DEL`s up to four times | A pipeline goes back to parts by its time alone. | Once, in 0.5 s |
+| Beside a node of v0.4.0, a `DEL` of 55 MB was refused | They run in parts while a gateway has such a node. | It runs |
 
-**Left to try.** Loans that readers share, borrowing in a fixed order so that no attempt is dropped, and sending a pipeline's run of such commands as one transaction.
+Loans and watches still decide what is right, so a stake or hold may be lost at any time. Borrowing in a fixed order would have taken one sync for each partition.
 
-**Case.** `e2e/known/leads/mget_sees_half_a_transaction.py`.
+**Tests.** `TestRandomHistoriesOfTransactionsWithSweepsFlushesAndShortLives`, `TestWritesOfManyOfTheSameKeysTakeTurns`, `TestReadsOfKeysThatKeepChangingDoNotExcludeEachOther` and `TestShortPipelinesOfContendedCommandsEndWithinTheTimeout`. The checker holds the first such command of each pipeline to P10.
 
-**What it cost.** One run of `valkey-benchmark` each, with three nodes, 1,024 partitions, a gateway and the load on four shared cores. The on-sale was not measured.
+**What stays.** They still tear past a transaction's limits, and late in a slow pipeline (`TestKnownIssueABareCommandInALongPipelineIsNotAtomic`). Without that exception, 4,000 pairs of `INCR` and `MGET` took 5,098 round trips where 200 are allowed, and go-redis sends such a pipeline again.
+To send a run of them as one transaction would not do either. Of 1,024 partitions, 64 hold only three `MSET`s of 20 keys. A client that sent them so got 390 a second, against 11,013 in parts.
 
-| Commands a second | 50838410 | de699991 |
+**Cost.** One run of `valkey-benchmark` each, with three nodes, 1,024 partitions, a gateway and the load on four cores of a busy machine.
+
+| Commands a second | 50838410 | Now |
 |---|--:|--:|
-| `MGET` of 3 random keys, 1 connection | 3,226 | 1,837 |
-| The same, 50 connections | 43,388 | 20,772 |
-| `MGET` of 20, 50 connections | 22,523 | 4,873 |
-| `MSET` of 3, 1 connection | 476 | 241 |
-| The same, 50 connections | 19,808 | 5,435 |
-| `DEL` of the same 3 keys, 50 connections | 26,316 | 375 |
-| `MGET` of 5 counters that get 9,400 `INCR`s a second, 20 connections | not measured | 462 |
+| `MGET` of 3 random keys, 1 connection | 2,691 | 1,591 |
+| The same, 50 connections | 33,580 | 15,083 |
+| `MGET` of 20, 50 connections | 16,920 | 3,689 |
+| `MSET` of 3, 50 connections | 14,599 | 2,121 |
+| `MSET` of 20, 1 connection, pipelines of 16 | 3,283 | 260 |
+| The same, pipelines of 1,000 | 11,013 | 3,129 |
+| `MSET` of 3 of the same 6 keys, 200 connections | 25,000 | 392 |
+| `DEL` of the same 3 keys, 50 connections | 16,667 | 214 |
+
+Writes of the same keys take two syncs each, one after another. So 400 connections that all sent that `DEL` got `UNAVAILABLE Overloaded`, and so did 200 on six keys get `UNAVAILABLE` while the disk was slower.

@@ -24,6 +24,7 @@
 //	lender.go          steps 1 and 3 at a lender, and the home's answer to its question
 //	clerk.go           steps 3 and 4 at the home, and those questions
 //	reads.go           what takes the place of all four if it only reads
+//	turns.go           how those that want the same keys take turns
 //	message.go         what nodes say to each other; calls.go and wire.go carry it
 //	delays.go          what becomes of one that meets a long script
 //	runner.go          runs one of those operations

@@ -23,6 +23,8 @@ type decision struct {
 	hasChanged bool
 	// mustAsk says that the job has been undone, since it adds more than the attempt has asked for (room.go).
 	mustAsk bool
+	// yields says that it has met a loan of one of the home's keys, and may not wait for that.
+	yields bool
 	// outdated says that a lender's trial is.
 	outdated bool
 }
@@ -68,8 +70,8 @@ func (d *decision) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 		return v, true
 	case len(d.lenders) > 0 && (a == nil || !desk.IsOpen(a.Attempt)):
 		d.mustRun = true
-	case o.Outranks(d.age) && a != nil && !a.looks:
-		d.yielded = true
+	case a != nil && !a.looks && o.Outranks(d.age), a != nil && a.looks && o.Exists() && !d.mayAwaitLoan(d.holds):
+		d.yields = true
 	case o.Exists():
 		return d.await(t, desk, o), false
 	case a == nil || d.dateLoans(t.Tx.Now()):

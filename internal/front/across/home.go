@@ -40,6 +40,8 @@ type transaction struct {
 	yielded   bool     // to a loan of one of the home's own keys
 	needs     int      // the memory for what it borrows
 	looksLeft int      // before a read borrows its keys
+	holds     bool     // its next look is to
+	staked    bool     // it has waited for its turn, and no attempt has ended since (turns.go)
 	mustRun   bool     // its number is the next, whatever a first look says
 	unsettled []string // keys whose trials a commit would come too late for
 
@@ -52,6 +54,7 @@ type attempt struct {
 	beganMs int64       // the home's time
 	loans   []borrowing // one for each lender
 	bytes   int         // that they have sent
+	awaited int         // answers
 	ended   bool
 	due     host.Instant // when to give its loans back, if it has any and still lacks others
 
@@ -63,13 +66,15 @@ type attempt struct {
 
 type borrowing struct {
 	*share
-	asked, failed bool
-	backFor       string       // why the lender has handed the petition back, if it has
-	sentIn        record.Epoch // the lender's, by this node's map
+	asked, alone, failed bool
+	backFor              string       // why the lender has handed the petition back, if it has
+	sentIn               record.Epoch // the lender's, by this node's map
 	grant
 	cameAt  host.Instant
 	aheadMs int64 // of its time, once the job runs
 }
+
+func (b *borrowing) lost() bool { return b.backFor != "" || b.failed }
 
 // Run takes a transaction at its home.
 func (o *Office) Run(req *Request) {
@@ -147,10 +152,12 @@ func (t *transaction) borrow() (done bool) {
 	var late *share
 	for i := range a.loans {
 		switch b := &a.loans[i]; {
-		case b.backFor != "" || b.failed:
+		case b.lost():
 			return t.lose(b)
-		case b.ruling == outranked:
+		case b.ruling == outranked && b.alone && !a.looks: // it keeps its place in that line
 			return t.tryAgain(b.share)
+		case b.ruling == outranked:
+			return t.giveWay(b.share)
 		case b.ruling == lent:
 			granted++
 		case b.ruling == refused && t.unsettled != nil:
@@ -219,14 +226,17 @@ func (t *transaction) checkSize() error {
 
 func (t *transaction) ask(b *borrowing, alone bool) {
 	a, k := t.attempt, lend
-	if a.looks {
+	switch {
+	case a.looks && t.holds:
+		k = hold
+	case a.looks:
 		k = look
-	} else if b.wants > 0 {
+	case b.wants > 0:
 		k = lendRoom
 	}
 	p := petition{attempt: a.Attempt, age: t.age, alone: alone, mayRehome: !t.req.Final, proto: t.req.Proto, claim: b.claim}
 	message := p.encode(k)
-	if b.asked = true; len(message) > maxBytes {
+	if b.asked, b.alone = true, alone; len(message) > maxBytes {
 		b.grant = grant{ruling: refused, text: []byte(errTooLarge.Error())}
 		t.Task.Post()
 		return
@@ -237,6 +247,7 @@ func (t *transaction) ask(b *borrowing, alone bool) {
 // send is for a message whose answer is a grant.
 func (t *transaction) send(b *borrowing, message []byte) {
 	a, task := t.attempt, t.Task
+	a.awaited++
 	b.sentIn = t.Env.Map().Entries[b.partition].Epoch
 	t.office.call(b.partition, message, func(status once.Status, answer []byte) {
 		if isHandBack(status, answer) {
@@ -255,7 +266,8 @@ func (t *transaction) send(b *borrowing, message []byte) {
 		b.cameAt = t.office.env.Host.Now()
 		if a.bytes += len(b.text) + len(b.changes) + len(b.values); a.ended {
 			t.office.giveBack(a, b)
-		} else {
+		}
+		if a.awaited--; !a.ended || a.awaited == 0 {
 			task.Post()
 		}
 	})
@@ -275,7 +287,7 @@ func (o *Office) giveBack(a *attempt, b *borrowing) {
 // endAttempt gives the loans back, unless the attempt may have committed.
 func (t *transaction) endAttempt(mayHaveCommitted bool) {
 	a := t.attempt
-	if a == nil {
+	if t.dropStakes(); a == nil {
 		return
 	}
 	commit, known := t.copy.Loans().End(a.Attempt)
@@ -329,6 +341,9 @@ func (t *transaction) decide(d *decision) (done bool) {
 		switch {
 		case d.outdated:
 			return t.planAgain(t.unsettled)
+		case d.yields:
+			t.yielded = true
+			return t.giveWay(nil)
 		case d.again:
 			return t.tryAgain(nil)
 		case t.attempt != nil && t.attempt.looks && d.veto == nil && t.verdict.Outcome == partition.Go:
@@ -418,6 +433,7 @@ func appendRehome(b []byte, slot int) []byte {
 }
 
 func (t *transaction) answer(status once.Status, bytes []byte) (done bool) {
+	t.dropStakes()
 	t.req.Answer(status, bytes)
 	return true
 }

@@ -10,6 +10,7 @@ import (
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/admit"
+	"example.com/baton/internal/replica/ledger"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/store"
@@ -62,9 +63,13 @@ func (o *Office) Serve(p record.PartitionID, message []byte, answer Answerer) {
 			l.wants = int64(f.Number())
 		}
 		r.start(func() bool { return l.start(f) })
-	case look:
-		l := &looking{lending: lending{service: s}}
+	case look, hold:
+		l := &looking{lending: lending{service: s}, holds: kind(message[0]) == hold}
 		r.start(func() bool { return l.start(f) })
+	case stake:
+		r.start(s.stake(f))
+	case unstake:
+		r.start(func() bool { return s.unstake(f.Number()) })
 	case give:
 		t := &taking{service: s}
 		r.start(func() bool { return t.start(f) })
@@ -147,6 +152,9 @@ func (l *lending) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 	o := desk.Obstacle(keys, now)
 	if !o.Exists() {
 		o = desk.Bar(now)
+	}
+	if staked := desk.Staked(keys, l.age, ledger.Borrows); staked.Exists() && !o.Outranks(l.age) {
+		o = staked
 	}
 	lapsesAt := l.began.Add(petitionTime)
 	switch {

@@ -6,6 +6,7 @@ import (
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/replica/admit"
+	"example.com/baton/internal/replica/ledger"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
@@ -24,7 +25,12 @@ const (
 	look                 // a petition of a read, answered with a grant that has no loan. Older nodes call it malformed.
 	confirm              // | attempt |, answered with a grant that has only a ruling
 	lendRoom             // | the memory that it wants | a petition |. Older nodes call it malformed.
+	hold                 // a look that also holds its keys. Older nodes call this and the rest malformed.
+	stake                // | attempt | age | use | keys |, answered with nothing once it is the transaction's turn, or else with notYet
+	unstake              // | age |, answered with nothing
 )
+
+const notYet = "not yet"
 
 // The answers to an inquiry.
 const needed, void = "needed", "void"
@@ -194,6 +200,14 @@ func encodeReturn(epoch record.Epoch, r *record.Return, changes []byte) []byte {
 }
 
 func encodeConfirmation(a record.Attempt) []byte { return a.Append([]byte{byte(confirm)}) }
+
+func encodeStake(s *ledger.Stake) []byte {
+	return appendList(record.AppendNumbers(s.Attempt.Append([]byte{byte(stake)}), s.Age, uint64(s.Use)), s.Keys)
+}
+
+func decodeStake(f *record.Fields) *ledger.Stake {
+	return &ledger.Stake{Attempt: f.Attempt(), Age: f.Number(), Use: ledger.Use(f.Number()), Keys: readList(f)}
+}
 
 func encodeInquiry(lender record.PartitionID, l *record.Loan) []byte {
 	return record.AppendNumbers(l.Attempt.Append([]byte{byte(inquire)}), uint64(lender), uint64(l.Index))

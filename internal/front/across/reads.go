@@ -4,11 +4,14 @@ package across
 //
 //  1. Look. Each lender answers as for a loan, but only watches the keys.
 //  2. The home runs the job, as a read.
-//  3. Confirm. Each lender lets any loans of the keys end, and says whether they have changed or fallen due.
+//  3. Confirm. Each lender says whether the keys have changed, fallen due or been lent.
 //
 // If none has, then all had those values when the home began the job. Its own keys stand still from then on, so step 3
-// does not wait for a long job to end. Keys that keep changing are borrowed in the end, and given back unchanged. The
-// home still logs nothing.
+// does not wait for a long job to end.
+//
+// If one has changed, the next look also holds the keys against writes (ledger/holds.go). If one was lent, the read first
+// waits for its turn (turns.go). Keys that change even so are borrowed in the end, and given back unchanged. The home
+// still logs nothing.
 
 import (
 	"example.com/baton/internal/front/command"
@@ -17,12 +20,13 @@ import (
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/admit"
+	"example.com/baton/internal/replica/ledger"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
 
 // maxLooks is how often a read may find its keys changed before it borrows them.
-const maxLooks = 2
+const maxLooks = 5
 
 // lookName is what a confirmation calls a look.
 type lookName struct {
@@ -35,6 +39,9 @@ type looking struct {
 	lending
 	watches    []partition.Watch // of every time that the job has begun; the last len(keys) count
 	confirming bool
+	holds      bool
+	hold       *ledger.Stake // once it has one
+	heldIn     record.Epoch
 }
 
 func (l *looking) start(f *record.Fields) (done bool) {
@@ -53,8 +60,21 @@ func (l *looking) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 		t.Abort(false)
 		return partition.Verdict{Outcome: partition.Down}, false
 	}
-	if o := desk.Obstacle(l.keys, l.Request.Now); o.Exists() {
+	o, takesHold := desk.Obstacle(l.keys, l.Request.Now), l.holds && l.hold == nil
+	switch {
+	case o.Exists() && !l.confirming && l.mayAwaitLoan(l.holds):
 		return l.await(t, desk, o), false
+	case o.Exists(), takesHold && desk.Staked(l.keys, l.age, ledger.Reads).Exists():
+		l.grant = grant{ruling: outranked}
+		t.Abort(false)
+		return v, false
+	case takesHold:
+		s := &ledger.Stake{Attempt: l.attempt, Age: l.age, Keys: l.keys, Use: ledger.Reads}
+		if until := t.Hold(s, l.Task); until != 0 {
+			t.Abort(false)
+			return partition.Verdict{Outcome: partition.Wait, Until: until}, false
+		}
+		l.hold, l.heldIn = s, t.Epoch()
 	}
 	switch l.grant = (grant{ruling: lent}); {
 	case !l.confirming:
@@ -66,6 +86,9 @@ func (l *looking) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 	}
 	return v, true
 }
+
+// mayAwaitLoan is for a read. The loan's commit may be waiting for its holds, and a second wait would bar all new loans.
+func (r *runner) mayAwaitLoan(holds bool) bool { return !holds && !r.Op.LoanWait.Met() }
 
 func (l *looking) Run(call *command.Call, t *partition.Txn, quick bool, run exec.Runner) error {
 	if t.Span(slotsOf(l.keys)); l.confirming {
@@ -110,6 +133,9 @@ func (l *looking) unwatch() {
 	for _, w := range l.watches {
 		w.Close()
 	}
+	if l.hold != nil {
+		l.copy.Loans().Revisit(l.heldIn, func(d *ledger.Desk) { d.Drop(l.hold, l.Request.Now) })
+	}
 }
 
 // confirm serves that message. A look that this office does not have counts as changed.
@@ -143,10 +169,12 @@ func (t *transaction) awaitConfirmations() (done bool) {
 	var busy []*share
 	for i := range t.attempt.confirmations {
 		switch b := &t.attempt.confirmations[i]; {
-		case b.backFor != "" || b.failed:
+		case b.lost():
 			return t.lose(b)
 		case b.ruling == unanswered:
 			return !t.waits(host.Never) && t.tryAgain(nil)
+		case b.ruling == outranked:
+			return t.giveWay(b.share)
 		case b.ruling != lent:
 			busy = append(busy, b.share)
 		}
@@ -154,10 +182,10 @@ func (t *transaction) awaitConfirmations() (done bool) {
 	switch {
 	case len(busy) == 0:
 		return t.finish()
-	case len(busy) == 1 && !t.req.Final && !t.home.byValue(): // a home's keys may change as often as they like
+	case len(busy) == 1 && !t.holds && !t.req.Final && !t.home.byValue(): // a home's keys may change as often as they like
 		t.endAttempt(false)
 		return t.answer(once.Rehome, appendRehome(nil, resp.Slot(busy[0].keys[0]))[1:])
 	}
-	t.looksLeft--
+	t.looksLeft, t.holds = t.looksLeft-1, true
 	return t.tryAgain(nil)
 }

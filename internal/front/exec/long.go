@@ -63,7 +63,7 @@ func (x *Executor) begin(t *partition.Txn, c *partition.Copy, j *Job, class admi
 // reserve blocks until the keys are reserved.
 func (x *Executor) reserve(c *partition.Copy, forScript bool) *partition.Ticket {
 	switch {
-	case !forScript:
+	case x.Crosses && !forScript: // which may be the very return, and copies only so much
 		return c.Reserve()
 	case x.Crosses: // others wait for its own loans
 		return c.Loans().Reserve(once.LoanHoldUpTime)

@@ -32,11 +32,12 @@ type account struct {
 	// lesserGrants has those of the actives if each grants the user less than the gateway does, and is otherwise nil.
 	lesserGrants []auth.Grant
 
-	clusterID string // whose map it has
-	version   uint64
-	level     format.Level     // the cluster's; 0 until a node has given the map
-	settings  partmap.Settings // only its Partitions
-	queues    []queue          // by partition; nil until a node has given the map
+	clusterID    string // whose map it has
+	version      uint64
+	level        format.Level     // the cluster's; 0 until a node has given the map
+	settings     partmap.Settings // only its Partitions
+	queues       []queue          // by partition; nil until a node has given the map
+	allCrossings window
 
 	probedAt, doubtedAt, doubtsSince host.Instant
 }

@@ -53,6 +53,8 @@ type crossing struct {
 	inDoubt   bool     // it has been given up on, and may still run
 	rehomed   bool
 	takenBack bool // or that has been tried
+	crowded   bool // it began in an overload
+	weight    int  // in the window of all, while it counts there
 }
 
 func (x *crossing) over() bool { return !x.inDoubt && (x.request == nil || x.request.done) }
@@ -77,7 +79,7 @@ func (c *client) crosses(st *step) bool {
 	case !t.Open() && st.badKeys != command.ErrTextCrossSlot || !c.mayCross():
 		return false
 	case !t.Open():
-		return spreads[spec.Name] == nil && !spec.Blocks() && spec.Name != "watch"
+		return !spec.Blocks() && spec.Name != "watch" && (!st.spreads() || !c.mustSpread(st))
 	case t.Spoiled() && spec.Name == "exec" || spec.Scope == command.Session && spec.Name != "exec" && spec.Name != "unwatch":
 		return false
 	}
@@ -285,6 +287,7 @@ func (c *client) forwardAcross(st *step) {
 	if s, why := c.spanOf(st); why != "" {
 		c.refuse(why)
 	} else if r := c.requestFor(st); r != nil {
+		c.noteBareCrossing(st)
 		c.cross(r, s)
 	}
 }

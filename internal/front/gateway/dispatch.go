@@ -184,10 +184,10 @@ func (c *client) route(st *step) {
 		handlers[spec.Name](c, new(*st)) // a copy, or every command's step would be on the heap
 	case spec.Scope == command.Session:
 		c.out.Error(errNodesOnly)
-	case st.badKeys == command.ErrTextCrossSlot && spreads[spec.Name] != nil:
-		c.spread(st)
 	case c.crosses(st):
 		c.forwardAcross(st)
+	case st.spreads():
+		c.spread(st)
 	case st.badKeys != "":
 		c.out.Error(st.badKeys)
 	default:

@@ -28,6 +28,7 @@ type gather struct {
 	parts         []part
 	begun, flying int
 	width         int // how many may be queued at once
+	textBytes     int // of the command: if that is heavy, so are its parts
 	renewedAt     host.Instant
 	firstDue      host.Instant
 
@@ -88,9 +89,10 @@ func (g *gather) begin() {
 		if g.begun >= g.width {
 			g.renew()
 		}
-		p.proto, p.due = g.whole.proto, g.whole.due
+		// Only the whole times out. A congested link sends by this time, and must not let later commands' parts pass.
+		p.proto, p.due = g.whole.proto, g.client.worker.now.Add(g.client.worker.cfg.Timeout)
 		if p.weight > 0 {
-			p.queue.load(p.request, p.weight)
+			p.queue.windowFor(max(p.weight, g.textBytes), false).add(p.request, p.weight, g.client.worker.now)
 		}
 		p.queue.add(p.request)
 	}

@@ -39,10 +39,7 @@ func (a actor) exec(commands ...string) commandtest.Reply {
 }
 
 func (a actor) numbers(keys string) (numbers []int) {
-	reply := a.exec("MGET " + keys)
-	if len(reply.Parts) == 1 {
-		reply = reply.Parts[0]
-	}
+	reply := a.do("MGET " + keys)
 	for _, part := range reply.Parts {
 		n, _ := strconv.Atoi(part.Text)
 		numbers = append(numbers, n)
@@ -79,6 +76,14 @@ func (a actor) transfers() {
 func (a actor) audits() {
 	n := a.numbers("account0 account1 account2 account3")
 	a.require(n == nil || n[0]+n[1]+n[2]+n[3] == 0, "the accounts are %v", n)
+}
+
+func (a actor) overwrites() {
+	a.do([]string{"DEL p q r", "UNLINK r q p", fmt.Sprintf("MSET p %d q %[1]d r %[1]d", a.Uint32())}[min(a.IntN(5), 2)])
+	n := a.numbers("p q r")
+	a.require(n == nil || n[0] == n[1] && n[1] == n[2], "keys that are written together are %v", n)
+	count := a.do("EXISTS p q r")
+	a.require(count.Text == "0" || count.Text == "3", "%s of them exist", count)
 }
 
 func (a actor) countsInTurn() {
@@ -121,7 +126,10 @@ func TestRandomHistoriesOfTransactionsWithSweepsFlushesAndShortLives(t *testing.
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			w, luck := newWorld(t, gateway.Config{Timeout: 15 * time.Second}), rand.New(rand.NewPCG(seed, 0))
-			roles := []func(actor){actor.transfers, actor.audits, actor.countsInTurn, actor.readsCounts, actor.readsCounts, actor.sweeps, actor.holdsBriefly}
+			roles := []func(actor){
+				actor.transfers, actor.audits, actor.countsInTurn, actor.readsCounts, actor.readsCounts, actor.sweeps, actor.holdsBriefly,
+				actor.overwrites, actor.overwrites,
+			}
 			if seed%4 == 0 {
 				roles = []func(actor){actor.flushes, actor.holdsBriefly}
 			}

@@ -116,7 +116,7 @@ func TestACommandThatEveryNodeWouldRefuseIsRefusedWhole(t *testing.T) {
 func TestKnownIssueAUsersFirstCommandStartsBeforeTheNodesGrantsAreKnown(t *testing.T) {
 	w, reloadNodes := newSplitWorld(t, "shop all pw")
 	reloadNodes(narrowShop)
-	reply := w.dial().says("AUTH shop pw", "+OK").send("MSET cart:1 a seat:1 b").next()
+	reply := w.dial().says("AUTH shop pw", "+OK").send("DEL cart:1" + strings.Repeat(" seat:1", 1<<14)).next() // too many for a transaction
 	known.Issue(t, !strings.HasPrefix(reply.Text, "NOPERM"), "it got %s", reply)
 }
 

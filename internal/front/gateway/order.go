@@ -43,6 +43,8 @@ type hotSpot struct {
 	// long is the backlogSince of the last long pipeline in which one had to.
 	long   host.Instant
 	credit int // what is left of the last write's creditBytes
+	// crossed is the backlogSince of the last pipeline that has had a crossing which could have been spread (spread.go).
+	crossed host.Instant
 }
 
 // awaitsReads reports whether a write to a queue must wait, and if so holds the client's input.

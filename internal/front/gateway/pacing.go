@@ -2,7 +2,7 @@ package gateway
 
 // How crossings are kept out of doubt when there are more than the nodes can finish.
 //
-// Those of one home share a window. One that needs a partition which is out passes none, or it would keep the healthy
+// Those of one home share a window, and those of all homes another, since any may borrow from any partition. One that needs a partition which is out passes none, or it would keep the healthy
 // ones waiting; all such share one route (lanes.go). A window cannot foresee that they all want one lent key, so a
 // crossing that is still unanswered shortly before its timeout is taken back.
 
@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// crossingWeight is the least that one has. A window then starts with 64.
+	// crossingWeight is the least that one of two partitions has. A window then starts with 64.
 	crossingWeight = 1 << 10
+	// leastOfAllCrossings lets three homes fill their windows, and leave room for others.
+	leastOfAllCrossings = 4 * leastLight
 	// mostCrossings is how many a window holds, whatever they weigh, since each takes a lane.
 	mostCrossings = maxLanes / 2
 	// probeTime is how long one goes unanswered before its partitions are probed.
@@ -47,7 +49,23 @@ func (q *queue) crossingWindow() *window {
 	return &q.lanes.window
 }
 
-func (win *window) ofCrossings() bool { return win.queue != nil && win == &win.queue.lanes.window }
+func (win *window) ofCrossings() bool {
+	return win.ofAll || win.queue != nil && win == &win.queue.lanes.window
+}
+
+func (a *account) windowOfAll() *window {
+	a.allCrossings.ofAll = true
+	return &a.allCrossings
+}
+
+func (w *worker) weighCrossing(s *span, k kind, bytes int) int {
+	return max(w.weigh(k, bytes), crossingWeight*max(len(s.partitions), 2)/2)
+}
+
+// isCrowded reports whether a crowd waits for a window through which others get.
+func (w *worker) isCrowded(win *window) bool {
+	return win.waiting >= w.crowd() && w.mayRefuse() && w.now.Sub(win.movedAt) < w.cfg.Timeout/4
+}
 
 // crossingDestination is destination for a crossing.
 func (c *client) crossingDestination(st *step, bytes int, writes bool) (*queue, *window, int) {
@@ -57,16 +75,26 @@ func (c *client) crossingDestination(st *step, bytes int, writes bool) (*queue, 
 	}
 	w := c.worker
 	slot := w.heat.hottest(s.slots)
-	home, weight := c.account.queueFor(slot), max(w.weigh(kindOf(slot, writes), bytes), crossingWeight)
-	if home.lacksLender(&s) || home.opensRoute(&s) {
+	home, weight := c.account.queueFor(slot), w.weighCrossing(&s, kindOf(slot, writes), bytes)
+	win, all, mailing := home.crossingWindow(), c.account.windowOfAll(), home.windowFor(0, true)
+	switch {
+	case home.lacksLender(&s):
 		return nil, nil, weight
-	}
-	win := home.crossingWindow()
-	if hasTurn := w.turns.client == c && w.turns.from == &win.line; c.mayMail(st) && !hasTurn && !w.isFull(win) {
-		win = home.windowFor(0, true) // against which it counts once it is saved
+	case w.isFull(all) && !c.hasTurnIn(all) && !c.hasReached(win) && !c.hasReached(mailing):
+		win = all
+	case home.opensRoute(&s):
+		return nil, nil, weight
+	case c.mayMail(st) && !c.hasTurnIn(win) && !w.isFull(win):
+		win = mailing // against which it counts once it is saved
 	}
 	return home, win, weight
 }
+
+func (c *client) hasTurnIn(win *window) bool {
+	return c.worker.turns.client == c && c.worker.turns.from == &win.line
+}
+
+func (c *client) hasReached(win *window) bool { return c.waiting.line == &win.line || c.hasTurnIn(win) }
 
 // addCrossing gives one a lane of its home's.
 func (a *account) addCrossing(r *request, slot int) {
@@ -78,11 +106,21 @@ func (a *account) addCrossing(r *request, slot int) {
 	lane := home.takeLane(name)
 	r.kind = kindOf(slot, r.writes())
 	if !stuck && (lane.head == nil || !lane.head.slow) {
-		home.crossingWindow().add(r, max(a.weigh(r.kind, len(r.buf)), crossingWeight), a.now)
+		home.loadCrossing(r)
 	}
 	lane.setNumber(r, 0)
 	lane.add(r)
 	lane.wakeBy(min(a.now.Add(probeTime), r.lastCall()))
+}
+
+// loadCrossing counts one against its home's window, and against that of all unless the home is out.
+func (q *queue) loadCrossing(r *request) {
+	a, x := q.account, r.crossing
+	win, all := q.crossingWindow(), a.windowOfAll()
+	if win.add(r, a.weighCrossing(&x.span, r.kind, len(r.buf)), a.now); !q.silent() {
+		x.weight, x.crowded = r.weight, a.isCrowded(win) || a.isCrowded(all)
+		all.burden(x.weight, a.now)
+	}
 }
 
 // lastCall is when a crossing that writes is taken back. One that began late gets at least half of its time.
@@ -90,8 +128,11 @@ func (r *request) lastCall() host.Instant {
 	if r.crossing == nil || r.client == nil || !r.writes() {
 		return host.Never
 	}
-	due := r.client.dueOf(r)
-	return due.Add(-min(r.client.worker.takeBackTime(), due.Sub(r.queuedAt)/2))
+	due, kept := r.client.dueOf(r), r.client.worker.takeBackTime()
+	if r.crossing.crowded { // when that takes longer too, as do the returns of one that has just committed
+		kept *= 4
+	}
+	return due.Add(-min(kept, due.Sub(r.queuedAt)/2))
 }
 
 // mindCrossings is a lane's look at those that have waited.
@@ -111,7 +152,7 @@ func (q *queue) mindCrossings() {
 			q.wakeBy(min(a.now.Add(probeTime), lastCall))
 		case r.number == 0:
 			q.remove(r)
-			r.client.fail(r, home.refusalOfLateCrossing())
+			r.client.fail(r, home.refusalOfLateCrossing(r.crossing))
 		case !r.crossing.takenBack && !q.skipping && q.recall.last == 0:
 			r.crossing.takenBack = true
 			q.rewindCalmly()
@@ -120,11 +161,34 @@ func (q *queue) mindCrossings() {
 	}
 }
 
+// noteCrossed is noteAnswer for the window of all. A home that is slow to answer has been given too many, whatever they weigh.
+func (a *account) noteCrossed(r *request) {
+	a.allCrossings.movedAt = a.now
+	a.allCrossings.done.add(r.crossing.weight, a.now, a.period())
+	if r.window == nil || r.window.waiting == 0 || !a.mayRefuse() {
+		return
+	}
+	if home := &r.window.queue.lanes; a.now < home.strainedUntil || a.now.Sub(r.queuedAt) >= a.cfg.Timeout/6 {
+		home.strainedUntil = a.now.Add(a.cfg.Timeout)
+	}
+}
+
+// leaveAll takes a crossing out of the window of all. It accepts nil.
+func (x *crossing) leaveAll() {
+	if x != nil && x.weight > 0 {
+		x.account.lighten(&x.account.allCrossings, x.weight)
+		x.weight = 0
+	}
+}
+
 // checkLenders has a crossing leave its home's window if it waits for a partition that is out.
 func (q *queue) checkLenders(r *request) {
 	if q.lacksLender(&r.crossing.span) {
 		q.account.unload(r)
 		return
+	}
+	if q.silent() {
+		r.crossing.leaveAll()
 	}
 	for _, p := range r.crossing.partitions {
 		if other := &q.account.queues[p]; other.head == nil && q.account.now.Sub(other.answeredAt) >= probeTime {
@@ -135,9 +199,9 @@ func (q *queue) checkLenders(r *request) {
 }
 
 // refusalOfLateCrossing also narrows a home's window, if others get through it and so it has let too many in.
-func (q *queue) refusalOfLateCrossing() string {
+func (q *queue) refusalOfLateCrossing(x *crossing) string {
 	w := q.account.worker
-	if w.lately(&q.lanes.window.line) == 0 || q.lanes.window.waiting == 0 {
+	if !x.crowded && (w.lately(&q.lanes.window.line) == 0 || q.lanes.window.waiting == 0) {
 		return errUnavailable
 	}
 	q.lanes.strainedUntil = w.now.Add(w.cfg.Timeout)

@@ -14,65 +14,68 @@ const (
 	errReplyTooLong  = "ERR the reply would be larger than 64 MiB"
 )
 
-// spreads lists the commands whose keys may span slots. Each gives the merger for parts that have the keys at these places.
-var spreads = map[string]func(places [][]int, keys int) merger{
-	"mget":   func(places [][]int, keys int) merger { return &values{places: places, values: make([][]byte, keys)} },
-	"mset":   func([][]int, int) merger { return allOK{} },
-	"del":    newSum,
-	"unlink": newSum,
-	"exists": newSum,
-	"touch":  newSum,
-}
+// A command such as MGET or DEL is a crossing like any other, if it can be. Otherwise it is spread: it runs as one request
+// for each slot. That is so at format level 3, in a node that forwards, beside a node of v0.4.0, whose transactions make
+// values travel and take no turns, and past these limits or that on partitions.
+const maxAtomicKeys, maxAtomicBytes = 16 << 10, 16 << 20
 
-// strideOf returns how many arguments each key has.
-func strideOf(spec *command.Spec) int {
-	if spec.Name == "mset" {
-		return 2
+// spreads reports whether a command's keys are in several slots, and it treats each by itself.
+func (st *step) spreads() bool { return st.badKeys == command.ErrTextCrossSlot && st.spec.Stride() > 0 }
+
+// mustSpread reports whether such a command cannot be a crossing.
+func (c *client) mustSpread(st *step) bool {
+	if len(st.args)-1 > maxAtomicKeys*st.spec.Stride() || len(st.text) > maxAtomicBytes || c.hasCrossedForLong() || c.account.hasOldNode() {
+		return true
 	}
-	return 1
+	_, why := c.spanOf(st)
+	return why != ""
 }
 
-// fullQueueOf returns one whose window has no room for a part of a command across slots, and that part's weight.
-// Otherwise it returns nil and the weight of all. One turn admits them all, or some window might always be full.
-func (c *client) fullQueueOf(st *step) (_ *queue, total int) {
-	w, stride := c.worker, strideOf(st.spec)
+// hasCrossedForLong reports that a pipeline has had such a crossing, and has no time for more. Crossings that share a
+// partition run one at a time, and some clients give a whole pipeline one timeout and then send it again (order.go).
+// The last to start may yet take the gateway's whole timeout.
+func (c *client) hasCrossedForLong() bool {
+	return c.hot.crossed == c.backlogSince && c.worker.now.Sub(c.backlogSince) >= c.worker.cfg.Timeout/8
+}
+
+// noteBareCrossing is given each command that starts as a crossing.
+func (c *client) noteBareCrossing(st *step) {
+	if st.spreads() && c.Socket.Buffered() > len(st.text) {
+		c.hot.crossed = c.backlogSince
+	}
+}
+
+// fullQueueOf returns one whose window has no room for a part of a command across slots, that window, and
+// the part's weight. Otherwise it returns only the weight of all. One turn admits them all, or some window might always be full.
+// But turns at the other links must not fill one without bound.
+func (c *client) fullQueueOf(st *step) (full *queue, fullWindow *window, total int) {
+	w, stride := c.worker, st.spec.Stride()
 	admitted := w.turns.client == c && w.turns.left > 0 && w.turns.from != &w.turns.line
 	for i := 1; i+stride <= len(st.args); i += stride {
 		slot := resp.Slot(st.args[i])
 		q, weight := c.account.queueFor(slot), w.weigh(kindOf(slot, st.spec.Write), len(st.args[i+stride-1]))
-		if !admitted && w.isFull(q.windowFor(weight, false)) {
-			return q, weight
+		switch win := q.windowFor(max(weight, len(st.text)), false); {
+		case c.waiting.line == &win.line: // so it is refused with that crowd
+			return q, win, weight
+		case full != nil:
+		case !admitted && w.isFull(win) || win.queue == nil && win.load > w.sizeOf(win)+leastHeavy:
+			full, fullWindow, total = q, win, weight
+		default:
+			total += weight
 		}
-		total += weight
 	}
-	return nil, total
+	return full, fullWindow, total
 }
 
 // spread runs a command as one request for each slot.
 func (c *client) spread(st *step) {
-	stride := strideOf(st.spec)
-	if (len(st.args)-1)%stride != 0 {
+	if (len(st.args)-1)%st.spec.Stride() != 0 {
 		c.out.Error(command.WrongArity(st.spec.Name))
 		return
 	}
-	var (
-		partOf   = map[int]int{} // by slot
-		commands [][][]byte
-		places   [][]int
-	)
-	keys := (len(st.args) - 1) / stride
-	for place := range keys {
-		words := st.args[1+place*stride:][:stride]
-		slot := resp.Slot(words[0])
-		i, known := partOf[slot]
-		if !known {
-			i, commands, places = len(commands), append(commands, [][]byte{st.args[0]}), append(places, nil)
-			partOf[slot] = i
-		}
-		commands[i], places[i] = append(commands[i], words...), append(places[i], place)
-	}
+	pieces := command.Split(st.spec, st.args, resp.Slot)
 	why := c.unreachable()
-	for _, args := range commands {
+	for _, args := range pieces.Commands {
 		if _, badKeys := st.spec.Slot(0, args); badKeys != "" {
 			why = badKeys
 		} else if !fits(args) {
@@ -83,16 +86,17 @@ func (c *client) spread(st *step) {
 		c.refuse(why)
 		return
 	}
-	g := c.newGather(st.spec.Write, maxPending, spreads[st.spec.Name](places, keys))
+	g := c.newGather(st.spec.Write, maxPending, &joiner{Pieces: pieces, replies: make([][]byte, len(pieces.Commands))})
 	if !st.spec.Write && c.reads == 0 && !c.sparesTrail() && c.paysForRead(false) {
 		g.whole.verb, g.whole.onlyReads = once.Write, true
 	}
-	for _, args := range commands {
+	for _, args := range pieces.Commands {
 		slot := resp.Slot(args[1])
 		r := g.addPart(c.account.queueFor(slot), args)
 		r.kind = kindOf(slot, st.spec.Write)
 		r.weight = c.worker.weigh(r.kind, len(r.buf))
 	}
+	g.textBytes = len(st.text)
 	g.start()
 }
 
@@ -113,8 +117,6 @@ func (allOK) finish(w *resp.Writer)         { w.OK() }
 
 type sum struct{ total int64 }
 
-func newSum([][]int, int) merger { return new(sum) }
-
 func (s *sum) add(_ *gather, _ int, reply []byte) bool {
 	e, _, _ := resp.CutElement(reply)
 	n, _ := resp.ParseInt(e.Text)
@@ -124,31 +126,24 @@ func (s *sum) add(_ *gather, _ int, reply []byte) bool {
 
 func (s *sum) finish(w *resp.Writer) { w.Int(s.total) }
 
-// values puts MGET's values back in the order of their keys.
-type values struct {
-	places  [][]int
-	values  [][]byte
+// joiner merges the replies to a command's pieces.
+type joiner struct {
+	command.Pieces
+	replies [][]byte
 	tooLong bool
 }
 
-func (v *values) add(g *gather, part int, reply []byte) bool {
-	if v.tooLong = v.tooLong || !g.hold(len(reply)); v.tooLong {
-		return false
+func (j *joiner) add(g *gather, part int, reply []byte) bool {
+	if j.tooLong = j.tooLong || !g.hold(len(reply)); !j.tooLong {
+		j.replies[part] = bytes.Clone(reply)
 	}
-	_, rest, _ := resp.CutElement(bytes.Clone(reply))
-	for _, place := range v.places[part] {
-		v.values[place], rest, _ = resp.CutReply(rest)
-	}
-	return true
+	return !j.tooLong
 }
 
-func (v *values) finish(w *resp.Writer) {
-	if v.tooLong {
+func (j *joiner) finish(w *resp.Writer) {
+	if j.tooLong {
 		w.Error(errReplyTooLong)
-		return
-	}
-	w.Array(len(v.values))
-	for _, value := range v.values {
-		w.Raw(value)
+	} else {
+		j.Join(w, j.replies)
 	}
 }

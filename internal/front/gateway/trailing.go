@@ -134,7 +134,7 @@ func (c *client) performOnTrail(st *step) {
 	if had && (!t.rereads || c.mayWrite(st)) {
 		c.repeat(st, reply)
 	} else {
-		t.rereads = t.rereads || st.badKeys == command.ErrTextCrossSlot && !st.spec.Write && spreads[name] != nil
+		t.rereads = t.rereads || st.spreads() && !st.spec.Write
 		c.perform(st)
 	}
 	if name == "watch" && at.Input < t.inherited { // a read behind it may get a reply that is older than this watch

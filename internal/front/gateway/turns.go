@@ -103,11 +103,8 @@ func (c *client) destination(st *step) (q *queue, win *window, weight int) {
 		}
 	case !c.multi.Open() && c.crosses(st):
 		return c.crossingDestination(st, bytes, writes)
-	case !c.multi.Open() && st.badKeys == command.ErrTextCrossSlot && spreads[spec.Name] != nil:
-		if q, weight = c.fullQueueOf(st); q != nil {
-			win = q.windowFor(weight, false)
-		}
-		return q, win, weight
+	case !c.multi.Open() && st.spreads():
+		return c.fullQueueOf(st)
 	case !c.multi.Open() && spec.Publishes():
 		m := command.MessageOf(st.args)
 		slot, writes = pubsub.Home(m.Sharded, m.Channel), true
@@ -124,7 +121,7 @@ func (c *client) awaitWindow(q *queue, win *window, st *step, weight int) verdic
 	w, timeout := c.worker, c.worker.cfg.Timeout
 	moving := w.now.Sub(win.movedAt) < timeout/4
 	until, end := c.startsBy(q, win), expires
-	if moving && w.mayRefuse() && win.waiting >= w.crowd() {
+	if moving && w.mayRefuse() && (win.waiting >= w.crowd() || win.queue == nil && w.now.Sub(win.since) >= timeout/2) {
 		until, end = c.dueIn(q).Add(-w.answerTime()), overloads
 	}
 	switch {

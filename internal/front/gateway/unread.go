@@ -97,11 +97,16 @@ func (w *worker) lacksRoomFor(spec *command.Spec) bool { return w.isShortFor(spe
 
 func (w *worker) mayBeBrief() bool {
 	for _, a := range w.accounts {
-		if slices.ContainsFunc(a.links, func(l *link) bool { return l.identified && !l.knowsBrief }) {
+		if a.hasOldNode() {
 			return false
 		}
 	}
 	return w.now.Sub(host.Instant(w.budget.shortSince.Load())) >= w.cfg.Timeout
+}
+
+// hasOldNode reports whether some node is of v0.4.0 or earlier.
+func (a *account) hasOldNode() bool {
+	return slices.ContainsFunc(a.links, func(l *link) bool { return l.identified && !l.knowsBrief })
 }
 
 // keepBrief is given each request that starts.

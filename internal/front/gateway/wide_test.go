@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/gateway"
 )
 
@@ -75,7 +76,8 @@ func TestInfoCountsEachKeyOnceThroughMoves(t *testing.T) {
 
 // The slots of a node that is out of reach fill the window, so the others' start a few at a time, and each shows progress.
 func TestAWideReadGetsOneTimeoutForEach1024Slots(t *testing.T) {
-	w := newWorld(t, gateway.Config{})
+	t.Parallel()
+	w := newWorldAt(t, gateway.Config{}, format.Level3) // at which each slot has a request
 	c := w.dial().says(numbered("MSET", " k%d v", 100), "+OK")
 	w.Cut(w.front, w.machines[0])
 	for _, m := range w.machines[1:] {

@@ -13,7 +13,7 @@ import (
 //
 // Work is counted by weight: the bytes of a request and of the reply that it is expected to get. Each queue has a window
 // for its light requests, so that a hot partition fills only its own. Heavy ones are bounded by the network, so they
-// share their link's.
+// share their link's. So do light ones while it is congested, since hundreds of queues' windows add up to too much.
 //
 // A transaction or script that may publish is not over until its messages are posted, and counts for that long. Those have
 // a window of their own, so that a channel's home which is slow or out holds up no other command.
@@ -60,7 +60,9 @@ type window struct {
 	count   int          // of the requests
 	movedAt host.Instant // when one was last answered, or the first began
 	queue   *queue       // nil for a link's
-	opened  bool         // it is among its worker's
+	// ofAll says that it is an account's, for the crossings of all homes (pacing.go).
+	ofAll  bool
+	opened bool // it is among its worker's
 }
 
 func (q *queue) windowFor(weight int, mayPublish bool) *window {
@@ -70,19 +72,25 @@ func (q *queue) windowFor(weight int, mayPublish bool) *window {
 		return &q.link.heavy
 	case mayPublish:
 		win = &q.mailing
+	case q.link.congested:
+		return &q.link.heavy
 	}
 	win.queue = q
 	return win
 }
 
-func (w *worker) hasRoomIn(win *window) bool {
+func (w *worker) hasRoomIn(win *window) bool { return win.load < w.sizeOf(win) }
+
+func (w *worker) sizeOf(win *window) int {
 	least, most := leastLight, mostLight
 	switch {
+	case win.ofAll:
+		return min(leastOfAllCrossings+3*w.lately(&win.line)/2, mostHeavy) // less, since a take-back queues too
 	case win.queue == nil:
 		least, most = leastHeavy, mostHeavy
 	case win.ofCrossings():
 		if win.count >= mostCrossings {
-			return false
+			return 0
 		}
 		if most = mostHeavy; w.now < win.queue.lanes.strainedUntil {
 			least = leastStrained
@@ -92,7 +100,7 @@ func (w *worker) hasRoomIn(win *window) bool {
 	case w.now < win.queue.strainedUntil:
 		least = leastStrained
 	}
-	return win.load < least || win.load < min(least+2*w.lately(&win.line), most)
+	return min(least+2*w.lately(&win.line), most)
 }
 
 // isFull reports whether a newcomer has to wait.
@@ -104,27 +112,38 @@ func (q *queue) load(r *request, weight int) {
 }
 
 func (win *window) add(r *request, weight int, now host.Instant) {
+	r.window, r.weight = win, weight
+	win.burden(weight, now)
+}
+
+func (win *window) burden(weight int, now host.Instant) {
 	if win.load == 0 {
 		win.movedAt = now
 	}
-	r.window, r.weight, win.load = win, weight, win.load+weight
+	win.load += weight
 	win.count++
 }
 
 // unload ends that. It accepts a request that counts against none.
 func (w *worker) unload(r *request) {
-	win := r.window
-	if win == nil {
-		return
+	if r.crossing.leaveAll(); r.window != nil {
+		w.lighten(r.window, r.weight)
+		r.window = nil
 	}
+}
+
+func (w *worker) lighten(win *window, weight int) {
 	win.count--
-	if win.load, r.window = win.load-r.weight, nil; win.waiting > 0 && !win.opened {
+	if win.load -= weight; win.waiting > 0 && !win.opened {
 		win.opened, w.turns.opened = true, append(w.turns.opened, win)
 	}
 }
 
 // noteAnswer learns from a request that is about to be unloaded.
 func (w *worker) noteAnswer(r *request, replyBytes int) {
+	if x := r.crossing; x != nil && x.weight > 0 {
+		x.account.noteCrossed(r)
+	}
 	if win := r.window; win != nil {
 		win.movedAt = w.now
 		win.done.add(r.weight, w.now, w.period())

@@ -27,6 +27,7 @@ func NewDesk(b *Book, attempts Attempts, wake Wake, memory *atomic.Int64, now ho
 		Locks: Locks{
 			wake: wake, memory: memory, held: store.Held{},
 			byIndex: map[record.Index]*lock{}, lines: map[string][]*Borrower{}, called: map[loop.Waker]bool{},
+			stakes: stakes{byAge: map[uint64]*Stake{}, byKey: map[string][]*Stake{}},
 		},
 		Accounts: Accounts{Attempts: attempts, book: b, wake: wake, unpaid: map[record.Index]*repayment{}},
 	}
@@ -53,8 +54,10 @@ func (d *Desk) Note(i record.Index, tie record.Tie, now host.Instant) {
 	}
 }
 
-// Idle reports that nothing is left to do until the next loan or commit.
-func (d *Desk) Idle() bool { return len(d.byIndex)+len(d.unpaid)+len(d.repaid) == 0 }
+// Idle reports that nothing is left to do until the next loan, stake or commit.
+func (d *Desk) Idle() bool {
+	return len(d.byIndex)+len(d.stakes.byAge)+len(d.unpaid)+len(d.repaid) == 0
+}
 
 // Close wakes all who wait, at the end of the epoch.
 func (d *Desk) Close() {

@@ -41,6 +41,9 @@ type Locks struct {
 	insisted    int          // locks on which a command insists
 	halts       int          // by long jobs that wait for the loans to end
 	barred      []loop.Waker // borrowers that wait for those commands
+
+	stakes stakes
+	holds  holds
 }
 
 type lock struct {
@@ -81,6 +84,7 @@ func (ls *Locks) lock(loan record.Loan, now host.Instant) *lock {
 	for _, key := range loan.Keys {
 		ls.held[string(key)] = loan.Index
 	}
+	ls.Drop(ls.StakeOf(loan.Age), now)
 	return l
 }
 
@@ -123,6 +127,12 @@ func (ls *Locks) dismiss() {
 			ls.wake(b.Waker)
 		}
 	}
+	for _, age := range slices.Sorted(maps.Keys(ls.stakes.byAge)) {
+		ls.wake(ls.StakeOf(age).waker)
+	}
+	for _, w := range ls.holds.waiters {
+		ls.wake(w)
+	}
 	ls.unbar()
 }
 
@@ -149,12 +159,16 @@ func (ls *Locks) Has(a record.Attempt, i record.Index) bool {
 
 // Wait is one command's. Its zero value waits for nothing.
 type Wait struct {
-	loan  record.Index
-	times int
+	loan   record.Index
+	times  int
+	heldAt host.Instant // the awaitedAt of the holds that it has met, if any
 }
 
 // Meet notes that the command has used a key of a loan.
 func (w *Wait) Meet(loan record.Index) { w.loan, w.times = loan, w.times+1 }
+
+// Met reports whether the command has ever met a loan.
+func (w *Wait) Met() bool { return w.times > 0 }
 
 // Waiting reports whether the command has met a loan, and has not been admitted since.
 func (w *Wait) Waiting() bool { return w.loan != 0 }
@@ -186,7 +200,7 @@ func (ls *Locks) Admit(w *Wait, waker loop.Waker) bool {
 
 // Obstacle is what stands between a transaction and some keys. Its zero value is nothing.
 type Obstacle struct {
-	Loan  record.Index // or 0 for commands that go first
+	Loan  record.Index // or 0 for commands or stakes that go first
 	key   []byte       // of that loan
 	Since host.Instant // when it began
 	Until host.Instant // when to look again

@@ -71,6 +71,8 @@ func (t *Txn) Append(detached bool, g *Gate) error {
 	}
 	if t.Tx.Met() != 0 {
 		err = cmp.Or(t.loanError(), err)
+	} else if err == nil && t.isHeldUp() {
+		err = ErrOnLoan
 	}
 	switch {
 	case err != nil:

@@ -10,13 +10,14 @@ import (
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/replica/admit"
 	"example.com/baton/internal/replica/ledger"
 	"example.com/baton/internal/storage/record"
 )
 
-// ErrOnLoan undoes a job that has used a key which is on loan. Begin it again, with the same LoanWait. It then waits for
-// the loan's end.
+// ErrOnLoan undoes a job that has used a key which is on loan, or changed one that is held. Begin it again, with the
+// same LoanWait. It then waits for that to end.
 var ErrOnLoan = errors.New("a key is on loan")
 
 // openDesk returns the active's desk, which it makes if need be.
@@ -42,7 +43,32 @@ func (l *lead) outwaitLoan(r *Request) Verdict {
 	if !l.desk.Admit(r.LoanWait, r.Waker) {
 		return Verdict{Outcome: Wait, Until: host.Never}
 	}
+	if until := l.desk.OutwaitHolds(r.LoanWait, r.Waker, r.Now); until != 0 {
+		return Verdict{Outcome: Wait, Until: until}
+	}
 	return Verdict{}
+}
+
+// isHeldUp reports whether a job that has run must wait for the reads that hold its keys. A long one is not worth running
+// again, and a return is what others wait for.
+func (t *Txn) isHeldUp() bool {
+	desk := t.lead.desk
+	if desk == nil || !desk.MayHoldUp(t.loanWait) || t.long || !t.class.Writes() || t.slot == AnySlot || t.tied() && t.tie.Role() == record.Returns {
+		return false
+	}
+	buf, _ := t.Tx.Changes()
+	for c := range record.Changes(buf[len(buf)-t.Tx.LoggedBytes():]) {
+		if desk.HoldsUp(t.loanWait, c.Key, t.began) {
+			return true
+		}
+	}
+	return false
+}
+
+// Hold is the desk's.
+func (t *Txn) Hold(s *ledger.Stake, w loop.Waker) (until host.Instant) {
+	t.copy.offerDesk()
+	return t.lead.desk.Hold(s, w, t.began)
 }
 
 // loanError says why a job that has run may neither commit nor answer. A sweep that only reads is not of one moment anyway.
@@ -120,7 +146,9 @@ func (ls Loans) Visit(r *Request, f func(Active)) Verdict {
 	if c.lead.desk == nil && c.formatLevel() < format.Level4 {
 		return Verdict{Outcome: Down}
 	}
-	f(Active{c.openDesk(r.Now), c})
+	if f(Active{c.openDesk(r.Now), c}); !c.lead.desk.Idle() {
+		c.offerDesk()
+	}
 	return Verdict{}
 }
 
@@ -251,6 +279,7 @@ func (ls Loans) Review(m *partmap.Map, r *Request) (_ Chores, again bool) {
 		c.write(settlement)
 	}
 	epochOf := func(p record.PartitionID) record.Epoch { return m.Entries[p].Epoch }
+	d.Lapse(epochOf, r.Now)
 	return Chores{c.seal, d.ClaimAll(c.log.Saved), d.Overdue(epochOf, c.log.Saved, r.Now)}, true
 }
 

@@ -95,6 +95,7 @@ type Txn struct {
 	reserves   int64           // for the return, if the tie is a loan
 	slots      []int           // that it uses, if it is wide and they are known
 	loanWait   *ledger.Wait    // its request's, while any key is on loan
+	long       bool            // it runs on a thread of its own; set only with loanWait
 	detachedAs writeName       // for other threads, which must not read outcome
 	cancelled  atomic.Bool
 	skipped    bool // its number was used up while it was detached. The copy's lock guards this.
@@ -126,6 +127,7 @@ func (c *Copy) Begin(t *Txn, slot int, class admit.Class, r *Request) Verdict {
 	t.Tx = c.data.Begin(c.timeMs(r.NowMs, r.Now), record.Start(t.buf))
 	if t.Tx.Limit = c.lead.limit; c.lead.desk != nil {
 		t.Tx.Held, t.loanWait = c.lead.desk.Held(), r.LoanWait
+		t.long = r.Ticket != nil
 	}
 	if c.goneMs != 0 && class.Writes() && c.owesExpiries() {
 		return t.logOwedExpiries(r)

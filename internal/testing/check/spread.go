@@ -2,8 +2,8 @@ package check
 
 import "slices"
 
-// A gateway runs a command whose keys span slots as one part for each slot, and promises only that
-// each part is atomic. So the checker takes such a call apart, and judges each part as a transaction.
+// A gateway may run a command such as MGET as one part for each slot. So the checker takes such a call apart, and judges
+// each part as a transaction. If the call had to be atomic, the parts are then put together as a crossing's are.
 
 // anyReply stands for a part's share of a sum, where the sum does not give it away.
 type anyReply struct{}
@@ -18,6 +18,9 @@ func spansSlots(c *call) bool {
 
 // markedParts is called once for each such call.
 func (k *checker) markedParts(c *call) []*call {
+	if c.Crosses = c.Atomic; c.Crosses {
+		k.crossings.all[c.Serial] = &crossing{}
+	}
 	parts := k.takeApart(c)
 	for _, part := range parts {
 		if c.args()[0] == "MSET" {

@@ -133,7 +133,7 @@ var _ = area([]bug{
 	// A script that may be long lets the young loans end first.
 	{
 		name: "long-script-passes-returns", test: "front/gateway.TestALongScriptLeavesNoTransactionInDoubt", odds: unseen,
-		edits: []edit{{"front/exec/long.go", "case !forScript:", "case true:"}},
+		edits: []edit{{"front/exec/long.go", "case x.Crosses && !forScript:", "case true:"}},
 	},
 	// A script whose number is skipped while it runs does not commit.
 	{

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/baton/internal/platform/host"
@@ -111,9 +112,15 @@ func (c *conn) send(requests ...request) {
 	}
 }
 
+// isBare reports whether a call is a command that a gateway may run in parts, unless it is its pipeline's first.
+func isBare(call *check.Event) bool {
+	return slices.Contains([]string{"MGET", "MSET", "DEL", "UNLINK", "EXISTS", "TOUCH"}, call.Commands[0][0])
+}
+
 // receive returns a call for each request sent. Idle says that the caller has let the replies wait.
 func (c *conn) receive(idle bool) []check.Event {
 	calls, selects := c.pending, c.selects
+	nextIsAtomic := c.w.config.Crossings && !c.w.config.OlderGateways
 	c.pending, c.selects = nil, nil
 	for i := range calls {
 		call := &calls[i]
@@ -128,6 +135,9 @@ func (c *conn) receive(idle bool) []check.Event {
 		}
 		if call.Kind == check.KindCall {
 			call.Got, call.Idle = c.w.record.Now(), idle
+			if isBare(call) {
+				call.Atomic, nextIsAtomic = nextIsAtomic, false
+			}
 			if c.w.config.Shared && call.Commands[0][0] == "CHANGES.READ" {
 				check.Condense(call.Reply, c.w.owns)
 			}

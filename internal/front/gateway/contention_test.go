@@ -1,0 +1,113 @@
+package gateway_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/baton/internal/front/gateway"
+)
+
+// someKeys returns a command on so many random keys of the first few, each in a form.
+func someKeys(luck *rand.Rand, name, form string, count, of int) func() string {
+	return func() string {
+		command := name
+		for _, i := range luck.Perm(of)[:count] {
+			command += fmt.Sprintf(form, i)
+		}
+		return command
+	}
+}
+
+// contend has so many clients send commands for a second, each after its last reply. None may fail. The result awaits
+// their end, and returns how many were served.
+func (w *world) contend(clients int, command func() string) (served func() int) {
+	count, end := 0, w.Now()+time.Second
+	for range clients {
+		c := w.dial()
+		w.clients.Go(func() {
+			for ; w.Now() < end && !w.t.Failed(); count++ {
+				if reply, err := c.send(command()).receive(); err != nil || reply.Kind == '-' {
+					w.t.Errorf("a client got %s and %v", reply, err)
+				}
+			}
+			clients--
+		})
+	}
+	return func() int {
+		w.await(func() bool { return clients == 0 })
+		return count
+	}
+}
+
+func TestWritesOfManyOfTheSameKeysTakeTurns(t *testing.T) {
+	w, luck := newWorld(t, gateway.Config{}), rand.New(rand.NewPCG(1, 0))
+	for _, write := range []func() string{
+		someKeys(luck, "MSET", " k%d v", 20, 200), someKeys(luck, "MSET", " k%d v", 3, 6), someKeys(luck, "MSET", " k%d v", 2, 6),
+		someKeys(luck, "DEL a b", " item%d", 1, 1000),
+	} {
+		alone := w.contend(1, write)()
+		if together := w.contend(50, write)(); together < alone {
+			t.Errorf("with %.30s, 50 clients were served %d times, and one %d", write(), together, alone)
+		}
+	}
+}
+
+func TestReadsOfKeysThatKeepChangingDoNotExcludeEachOther(t *testing.T) {
+	t.Parallel()
+	for _, keys := range []int{1, 4} {
+		t.Run(fmt.Sprint(keys, " at a time"), func(t *testing.T) {
+			w, luck := newWorld(t, gateway.Config{}), rand.New(rand.NewPCG(1, 0))
+			for i, m := range w.machines {
+				w.Slow(m, w.machines[(i+1)%3], 4*ms, 0)
+			}
+			writes, reads := w.contend(8/keys, someKeys(luck, "MSET", " k%d v", keys, 8)), w.contend(40, someKeys(luck, "MGET", " k%d", 8, 8))
+			if writes() < 16 || reads() < 400 {
+				t.Errorf("%d writes and %d reads were served", writes(), reads())
+			}
+		})
+	}
+}
+
+func TestShortPipelinesOfContendedCommandsEndWithinTheTimeout(t *testing.T) {
+	const length = 40
+	w := newWorld(t, gateway.Config{})
+	var conns []*conn
+	for range 40 {
+		conns = append(conns, w.dial())
+	}
+	w.takesAtMost(gateway.DefaultTimeout, func() {
+		for i, c := range conns {
+			c.send(slices.Repeat([]string{fmt.Sprint("DEL a b item", i)}, length)...)
+		}
+		for _, c := range conns {
+			c.expect(slices.Repeat([]string{":0"}, length)...)
+		}
+	})
+}
+
+func TestThoseWhoWaitForTheirTurnsOutlastAFault(t *testing.T) {
+	t.Parallel()
+	for i := range 6 {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			w, luck := newWorld(t, gateway.Config{}), rand.New(rand.NewPCG(uint64(i), 0))
+			loads := []func() int{
+				w.contend(10, someKeys(luck, "MSET", " k%d v", 4, 12)),
+				w.contend(10, someKeys(luck, "MGET", " k%d", 8, 12)),
+				w.contend(4, someKeys(luck, "SET", " k%d v", 1, 12)),
+			}
+			w.pass(300 * ms)
+			victim := w.machines[i%3].Process()
+			if victim.Pause(); i >= 3 {
+				victim.Kill()
+			}
+			for _, served := range loads {
+				if served() == 0 {
+					t.Error("one kind was never served")
+				}
+			}
+		})
+	}
+}

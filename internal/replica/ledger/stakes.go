@@ -1,0 +1,137 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/storage/record"
+)
+
+// StakeTime is how long a stake lasts unless it is placed again.
+const StakeTime = 500 * time.Millisecond
+
+// Use is what a transaction wants a partition's keys for.
+type Use uint8
+
+// The uses.
+const (
+	Borrows Use = iota
+	Reads
+	Commits // as their home
+)
+
+func (u Use) excludes(other Use) bool { return u != other || u == Borrows }
+
+// A Stake keeps younger transactions from some keys, and no command. It is only in memory, and only saves wasted
+// attempts, so it may be lost at any time.
+type Stake struct {
+	Attempt record.Attempt // of which only the home and its epoch matter
+	Age     uint64         // which also names it
+	Keys    [][]byte
+	Use
+
+	lapsesAt host.Instant
+	waker    loop.Waker // that waits for the older ones, if any
+	holds    bool       // see holds.go
+}
+
+type stakes struct {
+	byAge map[uint64]*Stake
+	byKey map[string][]*Stake // oldest first
+}
+
+func placeOf(line []*Stake, age uint64) (place int, found bool) {
+	return slices.BinarySearchFunc(line, age, func(s *Stake, age uint64) int { return cmp.Compare(s.Age, age) })
+}
+
+// Place adds a stake, in place of any that its transaction has. The waker, if any, is woken when it may be first.
+// Given the same one again, it reports whether that still stands.
+func (ls *Locks) Place(s *Stake, w loop.Waker, now host.Instant) (stands bool) {
+	old := ls.stakes.byAge[s.Age]
+	if s.waker = w; s.lapsesAt != 0 {
+		return old == s
+	}
+	s.lapsesAt, ls.stakes.byAge[s.Age] = now.Add(StakeTime), s
+	for _, key := range s.Keys {
+		line := ls.stakes.byKey[string(key)]
+		if place, found := placeOf(line, s.Age); found {
+			line[place] = s
+		} else {
+			ls.stakes.byKey[string(key)] = slices.Insert(line, place, s)
+		}
+	}
+	ls.Drop(old, now)
+	return true
+}
+
+// StakeOf returns that of the transaction of an age, or nil.
+func (ls *Locks) StakeOf(age uint64) *Stake { return ls.stakes.byAge[age] }
+
+// Drop ends a stake. It accepts nil, and one that has ended.
+func (ls *Locks) Drop(s *Stake, now host.Instant) {
+	if s == nil {
+		return
+	}
+	if ls.stakes.byAge[s.Age] == s {
+		delete(ls.stakes.byAge, s.Age)
+	}
+	for _, key := range s.Keys {
+		line := ls.stakes.byKey[string(key)]
+		place, found := placeOf(line, s.Age)
+		switch {
+		case !found || line[place] != s:
+		case len(line) == 1:
+			delete(ls.stakes.byKey, string(key))
+		default:
+			line = slices.Delete(line, place, place+1)
+			if ls.stakes.byKey[string(key)] = line; s.excludes(line[0].Use) {
+				ls.wakeFirst(line)
+			}
+		}
+	}
+	ls.wake(s.waker)
+	ls.endHold(s, now)
+	ls.unbar()
+}
+
+func (ls *Locks) wakeFirst(line []*Stake) {
+	for i, s := range line {
+		if i > 0 && s.excludes(line[0].Use) {
+			return
+		}
+		ls.wake(s.waker)
+		s.waker = nil
+	}
+}
+
+// Staked returns any older transaction's stake that is in the way of a use of some keys.
+func (ls *Locks) Staked(keys [][]byte, age uint64, use Use) Obstacle {
+	for _, key := range keys {
+		for _, s := range ls.stakes.byKey[string(key)] {
+			if s.Age >= age {
+				break
+			}
+			if s.excludes(use) {
+				return Obstacle{Until: host.Never}
+			}
+		}
+	}
+	return Obstacle{}
+}
+
+// Lapse ends the stakes that are too old, or whose homes have had a role change.
+func (ls *Locks) Lapse(epochOf func(record.PartitionID) record.Epoch, now host.Instant) {
+	var ages []uint64
+	for age, s := range ls.stakes.byAge {
+		if now >= s.lapsesAt || epochOf(s.Attempt.Home) > s.Attempt.Epoch {
+			ages = append(ages, age)
+		}
+	}
+	slices.Sort(ages)
+	for _, age := range ages {
+		ls.Drop(ls.StakeOf(age), now)
+	}
+}
