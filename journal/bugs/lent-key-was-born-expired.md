@@ -11,6 +11,6 @@ Sending such keys' values would have made `EXPIRE` of a large key slow. Beginnin
 
 **Test.** `TestLifetimesOfLentKeysCountFromTheCommit`, `TestATransactionReadsAllLifetimesAtOneMoment`.
 
-**Cost.** A grant ends with a key and a number for each lifetime. Older nodes ignore that, so the fix holds once the home and the lender both have it. The times in a Redis stream's ids and pending entries are still those of the loan.
+**Cost.** A grant ends with a key and a number for each lifetime. Older nodes ignore that, so the fix holds once the home and the lender both have it.
 
 **A second reader** (a model) found two faults in that. `GT` and `LT` were judged before the move, so the lender now says how far its lifetimes can move before one would be judged otherwise, and past that the home begins again (`TestConditionsOnALifetimeAreJudgedAtTheCommit`). The list of lifetimes also counted against the 32 MiB (`TestLifetimesDoNotCountAgainstWhatMayTravel`).

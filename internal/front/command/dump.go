@@ -45,8 +45,9 @@ func dump(c *Call) {
 		case t == record.SortedSet:
 			it.Score = member.Score()
 		case t == record.Timeline:
-			it.Value = timeline.Shifted(it.Name, it.Value, -c.skewMs())
+			it.Value = timeline.Moved(it.Name, it.Value, func(ms int64) int64 { return c.dateOf(c.Args[1], ms) })
 		case timed && deadlines.Of(it.Name) != 0:
+			c.Lifetimes.show(c.Args[1], deadlines.Of(it.Name))
 			it.Deadline = c.timeOfDay(deadlines.Of(it.Name))
 		}
 		payload.Add(it)
@@ -84,7 +85,7 @@ func (c *Call) readPayload(payload []byte) (d dumped, errText string) {
 		if it.Deadline != 0 {
 			it.Deadline = c.fromTimeOfDay(it.Deadline)
 		} else if d.typ == record.Timeline {
-			it.Value = timeline.Shifted(it.Name, it.Value, c.skewMs())
+			it.Value = timeline.Moved(it.Name, it.Value, c.fromTimeOfDay)
 		}
 		switch {
 		case it.Deadline != 0 && it.Deadline <= c.Tx.Now():

@@ -152,7 +152,7 @@ func xgroupCreateConsumer(c *Call) {
 	}
 	consumer, exists := findConsumer(v, group.Group, c.Args[4])
 	if !exists {
-		consumer.SeenMs, consumer.ActiveMs = c.Tx.Now(), timeline.None
+		consumer.SeenMs, consumer.ActiveMs = c.stamp(c.Args[2]), timeline.None
 		c.setRows(c.Args[2], &consumer)
 	}
 	c.Out.Flag(!exists)

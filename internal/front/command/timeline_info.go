@@ -172,11 +172,10 @@ func (c *Call) describeFully(v timeline.View, count int) {
 		w.BulkString("consumers")
 		w.Array(consumers.Len())
 		for consumer := range v.Rows(consumers) {
-			consumer.Shift(-c.skewMs())
 			w.Map(5)
 			nameField(w, consumer.Consumer)
-			intField(w, "seen-time", int(consumer.SeenMs))
-			intField(w, "active-time", int(consumer.ActiveMs))
+			intField(w, "seen-time", int(c.dateOf(c.Args[2], consumer.SeenMs)))
+			intField(w, "active-time", int(c.dateOf(c.Args[2], consumer.ActiveMs)))
 			c.pendingFields(v, v.OwnedBy(&consumer), count, false)
 		}
 	}
@@ -188,7 +187,7 @@ func (c *Call) pendingFields(v timeline.View, s timeline.Span, count int, withOw
 	w.BulkString("pending")
 	w.Array(s.First(count).Len())
 	for pending := range v.Pendings(s.First(count)) {
-		if pending.Shift(-c.skewMs()); withOwner {
+		if withOwner {
 			w.Array(4)
 			writeID(w, pending.ID)
 			w.Bulk(pending.Consumer)
@@ -196,7 +195,7 @@ func (c *Call) pendingFields(v timeline.View, s timeline.Span, count int, withOw
 			w.Array(3)
 			writeID(w, pending.ID)
 		}
-		w.Int(pending.SeenMs)
+		w.Int(c.dateOf(c.Args[2], pending.SeenMs))
 		w.Int(pending.Count)
 	}
 }

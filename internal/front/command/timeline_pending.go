@@ -111,14 +111,13 @@ func xpending(c *Call) {
 	}
 	start, n := len(c.Out.Buf), 0
 	for pending := range v.Pendings(q.span(v)) {
-		idle := max(c.Tx.Now()-pending.SeenMs, 0)
-		if idle < q.idleMs {
+		if !c.isIdle(pending.SeenMs, q.idleMs) {
 			continue
 		}
 		c.Out.Array(4)
 		writeID(c.Out, pending.ID)
 		c.Out.Bulk(pending.Consumer)
-		c.Out.Int(idle)
+		c.Out.Int(max(c.Tx.Now()-pending.SeenMs, 0))
 		c.Out.Int(pending.Count)
 		if n++; n == q.count {
 			break
@@ -167,14 +166,14 @@ type claim struct {
 }
 
 func (c *Call) newClaim(name string) (k claim, ok bool) {
-	k = claim{Call: c, timeMs: c.Tx.Now(), deliveries: timeline.None, room: c.claimRoom(), group: c.Args[2], consumer: c.Args[3]}
+	k = claim{Call: c, timeMs: c.stamp(c.Args[1]), deliveries: timeline.None, room: c.claimRoom(), group: c.Args[2], consumer: c.Args[3]}
 	k.idleMs, ok = c.atLeast(c.Args[4], math.MinInt64, "ERR Invalid min-idle-time argument for "+name)
 	return k, ok && c.checkName(k.consumer)
 }
 
 func (k *claim) begin(groupMoves bool) {
 	k.edit, k.start = timeline.Open(k.Tx, k.Args[1]), len(k.Out.Buf)
-	greet(k.edit, k.group, k.consumer, k.Tx.Now(), groupMoves)
+	k.greet(k.edit, k.Args[1], k.group, k.consumer, groupMoves)
 }
 
 // take claims an entry if it is pending and idle. If it is pending but has been deleted, it is forgotten instead.
@@ -184,7 +183,7 @@ func (k *claim) take(id timeline.ID) (forgotten bool) {
 		k.room.take(&pending, nil)
 		return k.edit.Settle(k.group, id)
 	}
-	if found := k.edit.Find(&pending); found && max(k.Tx.Now()-pending.SeenMs, 0) < k.idleMs || !found && !k.force {
+	if found := k.edit.Find(&pending); found && !k.isIdle(pending.SeenMs, k.idleMs) || !found && !k.force {
 		return false
 	}
 	if k.deliveries >= 0 {
@@ -207,7 +206,7 @@ func (k *claim) take(id timeline.ID) (forgotten bool) {
 
 func (k *claim) end() {
 	if k.taken > 0 {
-		activate(k.edit, k.group, k.consumer, k.Tx.Now())
+		activate(k.edit, k.group, k.consumer, k.stamp(k.Args[1]))
 	}
 	k.edit.Done()
 	k.Out.InsertArray(k.start, k.taken)
@@ -229,9 +228,13 @@ func (k *claim) options(args [][]byte) (last timeline.ID, ok bool) {
 			k.justID = true
 		case more && Is(word, "idle"):
 			k.timeMs = now - number("IDLE")
+			k.Lifetimes.add(k.Args[1], min(k.timeMs, now))
 		case more && Is(word, "time"):
 			if k.timeMs = number("TIME"); k.timeMs > 0 {
-				k.timeMs = shift(k.timeMs, k.skewMs())
+				k.timeMs = k.fromTimeOfDay(k.timeMs)
+			}
+			if k.timeMs >= now {
+				k.Lifetimes.holdsFor(k.Args[1], max(k.timeMs-now, 1))
 			}
 		case more && Is(word, "retrycount"):
 			k.deliveries = number("RETRYCOUNT")

@@ -316,7 +316,7 @@ func (room *deliveryRoom) take(consumer *timeline.Row, fields timeline.Fields) {
 
 // deliver gives a group's next entries. If it gives none, it writes nothing.
 func (r *read) deliver(c *Call, key []byte, v timeline.View, s timeline.Span, group *timeline.Row, room *deliveryRoom) {
-	now := c.Tx.Now()
+	now := c.stamp(key)
 	pending := timeline.Row{Kind: timeline.Pending, Group: r.group, Consumer: r.consumer, SeenMs: now, Count: 1}
 	ids := make([]timeline.ID, 0, 16)
 	if s.Len() > 0 && *room > 0 {
@@ -335,7 +335,7 @@ func (r *read) deliver(c *Call, key []byte, v timeline.View, s timeline.Span, gr
 	edit := timeline.Open(c.Tx, key)
 	defer edit.Done()
 	if len(ids) == 0 || r.noAck {
-		greet(edit, r.group, r.consumer, now, len(ids) > 0)
+		c.greet(edit, key, r.group, r.consumer, len(ids) > 0)
 	} else {
 		activate(edit, r.group, r.consumer, now)
 		for _, pending.ID = range ids {
@@ -355,7 +355,7 @@ func (r *read) redeliver(c *Call, key []byte, v timeline.View, s timeline.Span, 
 		entry := timeline.Row{ID: pending.ID}
 		if n++; v.Find(&entry) {
 			writeEntry(c.Out, entry.ID, entry.Fields)
-			pending.SeenMs, pending.Count = c.Tx.Now(), oneMore(pending.Count)
+			pending.SeenMs, pending.Count = c.stamp(key), oneMore(pending.Count)
 			given = append(given, pending)
 		} else {
 			c.Out.Array(2)
@@ -368,7 +368,7 @@ func (r *read) redeliver(c *Call, key []byte, v timeline.View, s timeline.Span, 
 	}
 	c.Out.InsertArray(start, n)
 	edit := timeline.Open(c.Tx, key)
-	greet(edit, r.group, r.consumer, c.Tx.Now(), false)
+	c.greet(edit, key, r.group, r.consumer, false)
 	for i := range given {
 		edit.Set(&given[i])
 	}

@@ -10,26 +10,48 @@ import (
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/store"
+	"example.com/baton/internal/storage/timeline"
 )
 
-// Lifetimes is the deadlines, of keys or their fields, that were counted from a Tx's time.
+// Lifetimes is the deadlines, of keys or their fields, and the stamps (timeline_times.go) that were counted from a Tx's time.
 type Lifetimes struct {
 	byKey map[string]map[int64]bool
-	// slackMs is how much later a key's would have to be for a GT or LT to be judged otherwise, or 0.
+	// slackMs is how much later a key's commands would have to run to do or say something else, or 0.
 	slackMs map[string]int64
 }
 
 func (l *Lifetimes) add(key []byte, deadline int64) {
-	if l == nil {
-		return
+	if l != nil {
+		l.of(key)[deadline] = true
 	}
+}
+
+func (l *Lifetimes) of(key []byte) map[int64]bool {
 	if l.byKey == nil {
 		l.byKey, l.slackMs = map[string]map[int64]bool{}, map[string]int64{}
 	}
 	if l.byKey[string(key)] == nil {
 		l.byKey[string(key)] = map[int64]bool{}
 	}
-	l.byKey[string(key)][deadline] = true
+	return l.byKey[string(key)]
+}
+
+// holdsFor notes that a command on a key would have gone otherwise so much later.
+func (l *Lifetimes) holdsFor(key []byte, ms int64) {
+	if l == nil || ms == 0 {
+		return
+	}
+	if slack := l.slackMs[string(key)]; slack == 0 || ms < slack {
+		l.of(key)
+		l.slackMs[string(key)] = ms
+	}
+}
+
+// show notes that a reply has one of a key's times where Reply cannot move it.
+func (l *Lifetimes) show(key []byte, ms int64) {
+	if l != nil && l.byKey[string(key)][ms] {
+		l.holdsFor(key, 1)
+	}
 }
 
 // compare notes that a command went by the order of two of a key's deadlines.
@@ -38,17 +60,22 @@ func (l *Lifetimes) compare(key []byte, a, b int64) {
 		return
 	}
 	moves, first, last := l.byKey[string(key)], min(a, b), max(a, b)
-	if slack := l.slackMs[string(key)]; moves[first] && !moves[last] && (slack == 0 || last-first < slack) {
-		l.slackMs[string(key)] = last - first
+	if moves[first] && !moves[last] {
+		l.holdsFor(key, last-first)
 	}
 }
 
-// carry follows a key's deadlines to its copy or its new name.
+// carry follows a key's deadlines and stamps to its copy or its new name.
 func (l *Lifetimes) carry(tx *store.Tx, from, to []byte) {
 	if l == nil || l.byKey[string(from)] == nil {
 		return
 	}
 	given := l.byKey[string(from)]
+	for ms := range given {
+		if ms <= tx.Now() { // as only a stamp is
+			l.add(to, ms)
+		}
+	}
 	if v, _ := tx.Peek(from); given[v.Deadline()] {
 		l.add(to, v.Deadline())
 	}
@@ -78,9 +105,7 @@ func (l *Lifetimes) Read(f *record.Fields) {
 		for n := f.Number(); n > 0 && f.Err == nil; n-- {
 			l.add(key, int64(f.Number()))
 		}
-		if slack := int64(f.Number()); slack != 0 && l.slackMs != nil {
-			l.slackMs[string(key)] = slack
-		}
+		l.holdsFor(key, int64(f.Number()))
 	}
 }
 
@@ -101,19 +126,19 @@ func (t *Trial) Unsettled(delays int64) (keys []string) {
 	return keys
 }
 
-func (t *Trial) deadline(key []byte, tried int64) int64 {
+func (t *Trial) moved(key []byte, tried int64) int64 {
 	if t.byKey[string(key)][tried] {
 		return record.ShiftDeadline(tried, t.EffectMs-t.TriedMs)
 	}
 	return tried
 }
 
-// Changes returns the commands' changes, with their lifetimes counted from when they take effect.
+// Changes returns the commands' changes, with their lifetimes and idle times counted from when they take effect.
 func (t *Trial) Changes(tried []byte) []byte {
 	if t.byKey == nil {
 		return tried
 	}
-	return record.MoveDeadlines(tried, t.deadline)
+	return timeline.MoveTimes(record.MoveDeadlines(tried, t.moved), t.moved)
 }
 
 // deadlineReads has the commands that tell a deadline, and the form of each that tells it exactly.
@@ -135,22 +160,37 @@ func (s *Spec) ToTry(args [][]byte) [][]byte {
 
 // Reply returns a command's, given that to what ToTry made of it.
 func (t *Trial) Reply(c *Call, s *Spec, args [][]byte, tried []byte) []byte {
-	unit := deadlineReads[s.Name].unit
-	if unit == nil {
-		return tried
+	idle := func(key []byte, ms int64) int64 { return max(t.EffectMs-t.moved(key, t.TriedMs-ms), 0) }
+	switch unit := deadlineReads[s.Name].unit; {
+	case s.Name == "xpending" && len(args) > 3:
+		return replaceNumbers(tried, []bool{true, false}, func(ms int64) int64 { return idle(args[1], ms) })
+	case s.Name == "xinfo|consumers":
+		return replaceNumbers(tried, []bool{false, true, true}, func(ms int64) int64 { return idle(args[2], ms) })
+	case unit != nil:
+		return replaceNumbers(tried, []bool{true}, func(ms int64) int64 {
+			deadline := t.moved(args[1], t.TriedMs+ms)
+			if unit.absolute {
+				return unit.round(shift(deadline, -c.skewMs()))
+			}
+			return unit.round(max(deadline-t.EffectMs, 1)) // a key on loan does not expire
+		})
 	}
+	return tried
+}
+
+// replaceNumbers replaces those of a reply's integers that a repeating pattern picks, unless they are negative.
+func replaceNumbers(reply []byte, picks []bool, replace func(int64) int64) []byte {
 	var w resp.Writer
-	for e, rest, ok := resp.CutElement(tried); ok; e, rest, ok = resp.CutElement(tried) {
-		ms, _ := resp.ParseInt(e.Text)
-		switch deadline := t.deadline(args[1], t.TriedMs+ms); {
-		case e.Kind != ':' || ms < 0:
-			w.Raw(tried[:len(tried)-len(rest)])
-		case unit.absolute:
-			w.Int(unit.round(shift(deadline, -c.skewMs())))
-		default:
-			w.Int(unit.round(max(deadline-t.EffectMs, 1))) // a key on loan does not expire
+	count := 0
+	for e, rest, ok := resp.CutElement(reply); ok; e, rest, ok = resp.CutElement(reply) {
+		if n, _ := resp.ParseInt(e.Text); e.Kind == ':' && n >= 0 && picks[count%len(picks)] {
+			w.Int(replace(n))
+		} else {
+			w.Raw(reply[:len(reply)-len(rest)])
 		}
-		tried = rest
+		if reply = rest; e.Kind == ':' {
+			count++
+		}
 	}
 	return w.Buf
 }

@@ -166,25 +166,6 @@ func (r *Row) readValue(value []byte) {
 // Index returns the Owned row of a Pending one.
 func (r *Row) Index() Row { return Row{Kind: Owned, Group: r.Group, Consumer: r.Consumer, ID: r.ID} }
 
-// Shift moves the row's times to another clock, which is so far ahead.
-func (r *Row) Shift(ms int64) {
-	for _, t := range [...]*int64{&r.SeenMs, &r.ActiveMs} {
-		if *t > 0 {
-			*t = max(1, *t+ms)
-		}
-	}
-}
-
-// Shifted returns a row's value after Shift.
-func Shifted(name, value []byte, ms int64) []byte {
-	if ms == 0 {
-		return value
-	}
-	r := Parse(name, value)
-	r.Shift(ms)
-	return r.Value(nil)
-}
-
 type reader []byte
 
 func (r *reader) inner() (name []byte) {
