@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/baton/benchmarks/rig"
 	"example.com/baton/internal/testing/drill"
 )
 
@@ -31,13 +32,21 @@ func command(name, short string, drills []sized) *cobra.Command {
 	nodes := cmd.Flags().Int("nodes", 0, "nodes in the cluster (default: each drill's own)")
 	binary := cmd.Flags().String("baton", "", "Baton program, for drills that need no special build (default: build this one)")
 	dir := cmd.Flags().String("keep", "", "folder in which to leave the nodes' files and logs")
+	serverCPUs := cmd.Flags().String("server-cpus", "", "cores for all the nodes, as for taskset (default: the load's)")
+	loadCPUs := cmd.Flags().String("load-cpus", "", "cores for the load and its checks (default: any)")
 	cmd.RunE = func(cmd *cobra.Command, chosen []string) (failed error) {
 		if len(chosen) == 0 {
 			chosen = cmd.ValidArgs
 		}
+		if *loadCPUs != "" {
+			if err := rig.MoveTo(*loadCPUs); err != nil {
+				return err
+			}
+		}
 		for _, name := range chosen {
 			d := drills[slices.Index(cmd.ValidArgs, name)]
 			d.Rate, d.Nodes = cmp.Or(*rate, d.Rate), cmp.Or(*nodes, d.Nodes)
+			d.CPUs, d.Long = *serverCPUs, true
 			if !d.Race {
 				d.Binary = *binary
 			}

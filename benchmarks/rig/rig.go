@@ -95,7 +95,7 @@ func (b Benchmark) Command() *cobra.Command {
 	flags.IntVar(&r.nodes, "nodes", b.Nodes, "Baton nodes")
 	flags.IntVar(&r.Keys, "keys", bench.Defaults().Keys, "keys to preload")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if err := r.pin(); err != nil {
+		if err := MoveTo(r.loadCPUs); err != nil {
 			return err
 		}
 		return b.Run(cmd.Context(), r)
@@ -103,10 +103,11 @@ func (b Benchmark) Command() *cobra.Command {
 	return cmd
 }
 
-func (r *Rig) pin() error {
-	out, err := exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list", r.loadCPUs, strconv.Itoa(os.Getpid())).CombinedOutput()
+// MoveTo keeps this process to some cores, given as for taskset.
+func MoveTo(cpus string) error {
+	out, err := exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list", cpus, strconv.Itoa(os.Getpid())).CombinedOutput()
 	if err != nil {
-		return fmt.Errorf("move to cores %s: %w\n%s", r.loadCPUs, err, out)
+		return fmt.Errorf("move to cores %s: %w\n%s", cpus, err, out)
 	}
 	runtime.SetDefaultGOMAXPROCS()
 	return nil

@@ -11,11 +11,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cluster/admin"
-	"example.com/baton/internal/testing/check"
 	"example.com/baton/internal/testing/testcluster"
 )
 
@@ -25,12 +25,16 @@ const Limit = 5 * time.Second
 // Options describe a cluster and its load.
 type Options struct {
 	testcluster.Options
-	Zones   int  // node i is in zone i mod Zones
-	Planted bool // the nodes can be made to Hang, and to have a WrongClock
-	Workers int  // of each node; 0 is one
+	Zones   int    // node i is in zone i mod Zones
+	Planted bool   // the nodes can be made to Hang, and to have a WrongClock
+	Workers int    // of each node; 0 is one
+	CPUs    string // the nodes' cores, as for taskset; empty is the drill's own
 
 	Rate float64 // of the on-sale, in operations a second
 	Keys int
+	// Long keeps the checker's record on disk, with only the sequences of the other loads' changes. In memory it
+	// would grow until the drill timed its own garbage collector.
+	Long bool
 	// Logf is given the figures.
 	Logf func(format string, args ...any)
 }
@@ -44,7 +48,8 @@ type Drill struct {
 	Options Options
 	Logf    func(format string, args ...any)
 
-	record *check.Recorder // of the load that is running
+	record  record                // of the load that is running
+	refused atomic.Pointer[error] // the first move that was
 }
 
 // Run starts a cluster, plays a script on it and removes it.
@@ -64,6 +69,9 @@ func Run(ctx context.Context, o Options, script Script) (err error) {
 	o.WatchTrims = true
 	o.Flags = slices.Concat([]string{"--journal-size", "128MiB", "--workers", strconv.Itoa(max(o.Workers, 1))}, o.Flags)
 	o.Prepare = func(n *testcluster.Node) {
+		if n.CPUs = o.CPUs; o.CPUs != "" {
+			n.Flags = append(n.Flags, "--nodes-per-machine", strconv.Itoa(o.Nodes))
+		}
 		if o.Zones > 0 {
 			n.Flags = append(n.Flags, "--zone", "z"+strconv.Itoa(n.Index%o.Zones))
 		}
@@ -72,7 +80,11 @@ func Run(ctx context.Context, o Options, script Script) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, d.Close()) }()
-	if err = script(ctx, d); err != nil {
+	err = script(ctx, d)
+	if refused := d.refused.Load(); refused != nil {
+		err = errors.Join(err, fmt.Errorf("a move was refused: %w", *refused))
+	}
+	if err != nil {
 		err = fmt.Errorf("%w\nThe nodes' last warnings:\n%s", err, d.warnings(12))
 	}
 	return err

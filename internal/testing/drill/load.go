@@ -16,7 +16,6 @@ import (
 	"example.com/baton/internal/cli/bench"
 	"example.com/baton/internal/cli/bench/load"
 	"example.com/baton/internal/platform/system"
-	"example.com/baton/internal/testing/check"
 	"example.com/baton/internal/testing/faults"
 	"example.com/baton/internal/testing/workload"
 )
@@ -44,11 +43,15 @@ func (d *Drill) UnderLoad(ctx context.Context, act func() error) (*Outcome, erro
 		return nil, err
 	}
 
-	d.record = faults.NewRecorder("drill", 0)
+	if d.record, err = newRecord(d.Options.Long); err != nil {
+		return nil, err
+	}
+	defer d.record.close()
 	d.record.Watch(d.Addrs()...)
 	calls := workload.Default(d.Addrs())
 	calls.Run, calls.Pause, calls.Groups = "r"+strconv.Itoa(rand.IntN(1<<30)), 100*time.Millisecond, 32
-	recorded := workload.Start(&system.Host{}, d.record, calls)
+	calls.Shared = d.Options.Long
+	recorded := workload.Start(&system.Host{}, d.record.Recorder, calls)
 
 	o := &Outcome{}
 	running, stop := context.WithCancel(ctx)
@@ -72,9 +75,9 @@ func (d *Drill) UnderLoad(ctx context.Context, act func() error) (*Outcome, erro
 	for _, v := range b.Violations() {
 		err = errors.Join(err, fmt.Errorf("the on-sale found %s %d times: %s", v.Kind, v.Count, strings.Join(v.Examples, "; ")))
 	}
-	faults.RecordTrims(d.record, d.Cluster)
-	verdict := check.Check(d.record.Events(), check.Options{})
-	if !verdict.OK() {
+	faults.RecordTrims(d.record.Recorder, d.Cluster)
+	verdict, unchecked := d.record.check()
+	if err = errors.Join(err, unchecked); unchecked == nil && !verdict.OK() {
 		err = errors.Join(err, errors.New(verdict.String()))
 	}
 	d.Logf("on-sale: %.0f ops/s for %.0f s; write p99 %.1f ms; longest wait %.3f s for a write (partition %d, from %s), %.3f s for a stream; failed attempts %v",

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/baton/changes"
+	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cluster/admin"
 )
 
@@ -110,9 +111,7 @@ func (d *Drill) churn(ctx context.Context, handOvers int) (rate float64, err err
 		group.SetLimit(requestsAtOnce)
 		for _, p := range s.Partitions {
 			to := p.Plan[1+rand.IntN(len(p.Plan)-1)]
-			group.Go(func() error {
-				return operator.Persist(ctx, admin.Request{Op: admin.OpMove, Partition: p.ID, Node: to}, nil, func() {})
-			})
+			group.Go(func() error { return d.move(ctx, operator, p.ID, to) })
 		}
 		if err := group.Wait(); err != nil {
 			return 0, err
@@ -125,6 +124,18 @@ func (d *Drill) churn(ctx context.Context, handOvers int) (rate float64, err err
 		done += len(s.Partitions)
 	}
 	return float64(done) / time.Since(began).Seconds(), nil
+}
+
+// move asks again if it is refused, as when a live node has just been failed over. That fails the drill, but only at
+// its end, so that it still measures the rest.
+func (d *Drill) move(ctx context.Context, operator *client.Client, partition int, to string) error {
+	for began := time.Now(); ; sleep(ctx, 100*time.Millisecond) {
+		err := operator.Persist(ctx, admin.Request{Op: admin.OpMove, Partition: partition, Node: to}, nil, func() {})
+		if !errors.As(err, new(client.Refusal)) || time.Since(began) > Limit {
+			return err
+		}
+		d.refused.CompareAndSwap(nil, &err)
+	}
 }
 
 // awaitHistory waits until every node has written history files, which a stream from the start must then read.
