@@ -10,6 +10,7 @@ import (
 
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/cluster/timing"
+	"example.com/baton/internal/control/agent"
 	"example.com/baton/internal/testing/simhost"
 )
 
@@ -106,6 +107,20 @@ func TestHalfOfManyVotersKeepTheirPermitsWithNoController(t *testing.T) {
 			if slices.ContainsFunc(f.nodes, func(n *fleetNode) bool { return n.Controller() != 0 }) {
 				t.Error("half the voters have a controller")
 			}
+		})
+	}
+}
+
+func TestPermitsOutlastTheLossOfTheHalfOfTheVotersThatPollsFirst(t *testing.T) {
+	for _, voters := range []int{36, 100} {
+		t.Run(fmt.Sprint(voters), func(t *testing.T) {
+			f := newFleet(t, voters, 64)
+			f.await("formed", time.Minute, 500*time.Millisecond, func(s *admin.Status) bool { return s.Settled && len(f.nodes[0].Map().Voters()) == voters })
+			f.freeze(func(n *fleetNode) bool {
+				rank, _ := agent.PollRank(n.Map(), n.Self())
+				return rank < voters/2-1 || n.Controller() == n.Self()
+			})
+			f.expectPermits(2 * timing.PermitTime)
 		})
 	}
 }

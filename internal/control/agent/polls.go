@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"math/bits"
 	"time"
 
 	"example.com/baton/internal/cluster/partmap"
@@ -16,8 +17,7 @@ import (
 const (
 	// agedPermit is what is left of a voter's permit when the first turn begins. With a controller it has more.
 	agedPermit = timing.PermitTime * 7 / 10
-	// Over a dozen turns begin before the permits end, so half the voters can be gone. Each is long enough for a
-	// starved machine to make its connections.
+	// A turn is long enough for a starved machine to make its connections.
 	turnGap, turnLength = timing.PermitTime / 20, timing.PermitTime * 3 / 10
 )
 
@@ -32,23 +32,33 @@ func (a *Agent) polls(left time.Duration, short, awaited bool, now host.Instant)
 		return short
 	case a.polled && !short && (awaited || a.Controller() == 0): // it has the connections, so it goes on while it is needed
 		return true
+	case left >= agedPermit:
+		return false
 	}
 	crowded := !a.polled && now.Sub(a.polledAt) < a.strain()/2
-	return left < agedPermit && hasTurn(a.told, a.self.Node, agedPermit-left, crowded)
+	rank, of := PollRank(a.told, a.self.Node)
+	unasked := a.polled || now.Sub(a.polledAt) > turnLength/2
+	return hasTurn(rank, of, agedPermit-left, crowded) || unasked && standsIn(rank, agedPermit-left)
 }
 
-// hasTurn reports whether a voter polls, so long after the first turn began. The order is not that of the ids, in which
-// one machine's nodes follow each other. While starved machines are busy with another's poll, only some take their turns.
-func hasTurn(m *partmap.Map, id partmap.NodeID, since time.Duration, crowded bool) bool {
-	const oneIn = 4
-	var start, round time.Duration
+// PollRank is a voter's place among those that take turns. The order is not that of the ids, in which one machine's nodes
+// follow each other.
+func PollRank(m *partmap.Map, id partmap.NodeID) (rank, of int) {
 	for _, n := range m.Nodes {
 		if n.Voter && !n.Down {
-			if round += turnGap; liking(0, n.ID) < liking(0, id) {
-				start += turnGap
+			if of++; liking(0, n.ID) < liking(0, id) {
+				rank++
 			}
 		}
 	}
+	return rank, of
+}
+
+// hasTurn reports whether a voter polls, so long after the first turn began. While starved machines are busy with
+// another's poll, only some take their turns.
+func hasTurn(rank, of int, since time.Duration, crowded bool) bool {
+	const oneIn = 4
+	start, round := time.Duration(rank)*turnGap, time.Duration(of)*turnGap
 	return since >= start && (since-start)%round < turnLength && (!crowded || start%(oneIn*turnGap) == 0)
 }
 
@@ -60,4 +70,12 @@ func (a *Agent) askPoller(id partmap.NodeID, now host.Instant) {
 	if needs && a.voters > timing.Few && id != a.self.Node && id != a.group.Leader() {
 		a.send(id, &message{PermitAsk: &permitAsk{Boot: a.self.Boot, Asked: now, Urgent: true}})
 	}
+}
+
+// standsIn reports whether a voter that nobody else polls does so ahead of its turn. Only a dozen turns begin before the
+// permits end, and all may fall to the half that is gone. So after the first few, twice as many begin at each gap.
+func standsIn(rank int, since time.Duration) bool {
+	const unhurried = 6
+	start := time.Duration(min(rank, unhurried+bits.Len(uint(max(rank-unhurried, 0)/2)))) * turnGap
+	return since >= start && since-start < turnLength
 }
