@@ -14,4 +14,4 @@ Asking whenever the listener's map has another boot id was rejected unbuilt: eve
 
 **Tests.** `TestANodeThatIsReplacedAtItsOwnAddressStopsWhenItWakes`, `TestAMajorityThatIsReplacedAtItsOwnAddressesStopsWhenItWakes`.
 
-**Cost and limits.** One optional field in the handshake. The original may cause a role change before it stops. If peers disagree on where the name leads, both processes may stop.
+**Cost and limits.** One optional field in the handshake. The original may cause a role change before it stops. If peers disagreed on where the name leads, [both processes could stop](both-twins-stopped.md).

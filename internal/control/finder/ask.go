@@ -3,6 +3,7 @@ package finder
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -47,6 +48,7 @@ type place struct {
 	line             uint64         // of that node's map
 	asking           bool
 	askedAt, endedAt host.Instant
+	answers          int64  // the finder's, at askedAt
 	vacant           string // the address that it last found vacant
 	vacantAt         host.Instant
 	refusal          string // the last that was logged
@@ -97,7 +99,7 @@ func (f *Finder) ask(addrs []string, check string, now host.Instant) {
 }
 
 func (f *Finder) start(p *place, check string, now host.Instant) {
-	p.asking, p.askedAt = true, now
+	p.asking, p.askedAt, p.answers = true, now, f.answers.Load()
 	f.host.Go(func() {
 		var v verdict
 		c, a, err := f.call(p.addr, check)
@@ -136,7 +138,7 @@ func (f *Finder) call(addr, check string) (*peer.Conn, *answer, error) {
 
 func (f *Finder) heardAnswer(p *place, from peer.Identity, a *answer) {
 	if p.node = from.Member.Node; p.node == f.self && from.Member != f.Endpoint.Member {
-		f.foundTwin(p.addr)
+		f.foundTwin(p, p.addr)
 	}
 	p.line = a.Line
 	f.voters, f.line = min(f.voters, a.Voters), max(f.line, a.Line)
@@ -150,7 +152,7 @@ func (f *Finder) heardVerdict(p *place, checked string, v verdict, err error) {
 	p.asking, p.endedAt = false, f.host.Now()
 	switch {
 	case v == occupied:
-		f.foundTwin(checked)
+		f.foundTwin(p, checked)
 	case v == vacant && p.node != f.self:
 		p.vacant, p.vacantAt = checked, p.endedAt
 	case errors.Is(err, peer.ErrRefused) && err.Error() != p.refusal && slices.Contains(f.Seeds(), p.addr):
@@ -160,10 +162,15 @@ func (f *Finder) heardVerdict(p *place, checked string, v verdict, err error) {
 	f.task.Post()
 }
 
-// foundTwin is told that another process with this node's id runs at addr. If that is the node's last known address,
+// foundTwin is told by p that another process with this node's id runs at addr. If that is the node's last known address,
 // the other process was there first, and this one stops.
-func (f *Finder) foundTwin(addr string) {
-	if addr == f.lastAddr() && !f.stopped {
+func (f *Finder) foundTwin(p *place, addr string) {
+	switch {
+	case addr != f.lastAddr() || f.stopped:
+	case f.sure && !f.answers.CompareAndSwap(p.answers, math.MinInt64): // that answer may be stopping the twin
+		again := askInterval + time.Duration(f.host.Random()%uint64(askInterval))
+		f.Loop.NewTask(func() { f.Disowned(p.addr) }).RunBy(f.host.Now().Add(again))
+	default:
 		f.stop(fmt.Errorf("%w: this node is already running at %s; to add a node, start it on an empty folder under a new name", ErrDuplicate, addr))
 	}
 }
@@ -172,7 +179,7 @@ func (f *Finder) foundTwin(addr string) {
 func (f *Finder) Serve(c *peer.Conn) {
 	defer c.Close()
 	var q question
-	if c.ReceiveValue(&q) != nil {
+	if c.ReceiveValue(&q) != nil || c.Remote.Member != f.Endpoint.Member && f.answers.Add(1) < 0 {
 		return
 	}
 	book := &f.Endpoint.Book

@@ -23,6 +23,8 @@
 //
 // A node that is replaced at its own address, as under a host name, meets no claim. But a peer that two of its processes
 // dial in turn tells them so. Each has that peer call the address, and the one that does not answer there stops.
+// Peers may disagree on where a name leads, so that each process is told of the other. So one stops only if it has
+// answered no call since it asked, and then answers none. For both to stop, each would have to have asked after the other.
 package finder
 
 import (
@@ -88,6 +90,7 @@ type Finder struct {
 	loaded    bool
 	mapless   bool // it has loaded, and its folder had no map
 	problem   atomic.Pointer[string]
+	answers   atomic.Int64 // to other processes' calls; negative once it has given way to a twin
 
 	voters int    // the fewest in any map that it has heard of, since its own may be old
 	line   uint64 // and the latest line
