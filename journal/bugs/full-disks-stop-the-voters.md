@@ -10,4 +10,4 @@
 
 **Tests.** `TestVotersWithFullDisksGoOnInTheirReserve`, `TestRestartsDoNotLetTheFileOutgrowItsReserve`.
 
-**Cost and limit.** On a full disk each write first tries the rewrite. A voter whose disk has less than 8 MiB free still waits once it has used all its reserve, or if it is so far behind that it needs the whole map.
+**Cost and limit.** On a full disk each write first tries the rewrite. One that had [used all its reserve](voter-used-up-its-reserve.md) still waited.

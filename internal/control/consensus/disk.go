@@ -79,7 +79,7 @@ type file struct {
 	offset  int64 // 0 until the file exists
 	emptied bool  // as it was read
 
-	snapshotEnd   int64  // of the first
+	reserveEnd    int64
 	snapshotIndex uint64 // of the last
 
 	rewrites int
@@ -93,18 +93,18 @@ func newFile(h host.Host, m *partmap.Map, self partmap.NodeID) *file {
 
 // Create writes the Raft file of a new cluster's first node.
 func Create(h host.Host, self partmap.NodeID, m *partmap.Map) error {
-	return newFile(h, m, self).replace(peer.Encode(&update{Term: 1, Commit: 1, Snapshot: &snapshot{position{1, 1}, m}}))
+	return newFile(h, m, self).replace(peer.Encode(&update{Term: 1, Commit: 1, Snapshot: &snapshot{position{1, 1}, m}}), reserveBytes)
 }
 
 // Join writes the Raft file of a node that joins with an empty folder. So a voter that finds none later has lost it. One
 // that joined in an earlier boot has lost its disk, and may have voted whatever the directory says, since that may be old.
 func Join(h host.Host, self partmap.Member, directory *partmap.Map) error {
 	n := directory.Node(self.Node)
-	return newFile(h, directory, self.Node).replace(peer.Encode(&update{Snapshot: &snapshot{}, Emptied: n != nil && n.FirstBoot != self.Boot}))
+	return newFile(h, directory, self.Node).replace(peer.Encode(&update{Snapshot: &snapshot{}, Emptied: n != nil && n.FirstBoot != self.Boot}), reserveBytes)
 }
 
 // isLong reports that the file should start afresh, while most of its reserve is left.
-func (f *file) isLong() bool { return f.offset-f.snapshotEnd > reserveBytes/4 }
+func (f *file) isLong() bool { return f.reserveEnd-f.offset < reserveBytes*3/4 }
 
 // save replaces the file with whole, or appends change if whole is nil or does not fit. Either may be nil. With no
 // change it appends whole instead, if that has a later snapshot.
@@ -114,7 +114,10 @@ func (f *file) save(whole, change *update) error {
 	for {
 		err := error(syscall.ENOSPC)
 		if whole != nil {
-			err = f.replace(peer.Encode(whole))
+			err = f.replace(peer.Encode(whole), reserveBytes)
+		}
+		if errors.Is(err, syscall.ENOSPC) && whole != nil && !f.holds(cmp.Or(change, whole)) {
+			err = f.renew(peer.Encode(whole))
 		}
 		if errors.Is(err, syscall.ENOSPC) && change == nil && f.mayFollow(whole) {
 			err = f.append(peer.Encode(whole))
@@ -136,12 +139,34 @@ func (f *file) mayFollow(whole *update) bool {
 	return f.offset != 0 && !f.damaged.Load() && whole.Snapshot.At.Index > f.snapshotIndex
 }
 
-func (f *file) replace(block []byte) error {
+// holds reports whether the reserve has room for an update, and for the zeros that mark the end.
+func (f *file) holds(u *update) bool {
+	return f.offset+int64(len(peer.Encode(u)))+blockfile.EndZeros <= f.reserveEnd
+}
+
+// renew replaces the file, and only then makes its reserve, in the room of the old one. It is the last resort, since
+// another writer may take that room first.
+func (f *file) renew(block []byte) error {
+	if err := f.replace(block, blockfile.EndZeros); err != nil {
+		return err
+	}
+	out, err := f.host.Disk().Open(FileName, host.Buffered)
+	if err != nil {
+		return err
+	}
+	defer out.Close()
+	if out.Allocate(f.offset+reserveBytes) == nil { // or else the next write tries again
+		f.reserveEnd = f.offset + reserveBytes
+	}
+	return out.Sync()
+}
+
+func (f *file) replace(block []byte, reserve int64) error {
 	w := blockfile.Create(f.host.Disk(), FileName, label(f.owner))
 	defer w.Discard()
 	w.Block(block)
 	encoder, offset := w.Encoder(), w.Size()
-	if err := w.Finish(offset + reserveBytes); err != nil {
+	if err := w.Finish(offset + reserve); err != nil {
 		return err
 	}
 	f.synced.Store(nil)
@@ -152,7 +177,7 @@ func (f *file) replace(block []byte) error {
 	if err := f.host.Disk().Sync(); err != nil {
 		return err
 	}
-	f.snapshotEnd = offset
+	f.reserveEnd = offset + reserve
 	f.rewrites++
 	f.damaged.Store(false)
 	f.advance(encoder, offset)
@@ -196,7 +221,7 @@ func (f *file) read(storage *raft.MemoryStorage, found func(error)) (m *partmap.
 		}
 		f.emptied = u.Emptied
 		if f.advance(r.Encoder, r.Offset); u.Snapshot != nil {
-			f.snapshotEnd, f.snapshotIndex = cmp.Or(f.snapshotEnd, f.offset), u.Snapshot.At.Index
+			f.snapshotIndex = u.Snapshot.At.Index
 			if m = u.Snapshot.Map; m != nil {
 				m.AddDatabases()
 			}
@@ -221,7 +246,8 @@ func (f *file) read(storage *raft.MemoryStorage, found func(error)) (m *partmap.
 	if err != nil {
 		return nil, err
 	}
-	return m, errors.Join(out.Sync(), out.Close(), disk.Sync())
+	f.reserveEnd, err = out.Size()
+	return m, errors.Join(err, out.Sync(), out.Close(), disk.Sync())
 }
 
 func (u *update) replay(storage *raft.MemoryStorage) error {

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 
+	"example.com/baton/internal/testing/known"
 	"example.com/baton/internal/testing/simhost"
 )
 
@@ -61,4 +63,50 @@ func TestAVoterWithAFullDiskTakesASnapshotIntoItsReserve(t *testing.T) {
 	if last := must(storage.LastIndex()); last != 9 {
 		t.Errorf("the log ends at %d", last)
 	}
+}
+
+// outlastReserve saves twice the reserve in changes, as a group would, on a disk with so much free. It reports whether all were saved.
+func outlastReserve(t *testing.T, free int64) (saved bool) {
+	const last = 41
+	w := simhost.NewWorld(1)
+	defer w.Close()
+	m := w.NewMachine("m")
+	h := m.Boot()
+	h.Go(func() {
+		f := newFile(h, founded(), 1)
+		must(0, f.save(&update{Term: 1, Snapshot: &snapshot{position{1, 1}, founded()}}, nil))
+		m.Disk().Capacity = m.Disk().Used() + free
+		for i := uint64(2); i <= last; i++ {
+			var whole *update
+			change := &update{Term: 1}
+			if change.add([]*pb.Entry{{Term: new(uint64(1)), Index: &i, Data: []byte(largeName(0))}}); f.isLong() {
+				whole = &update{Term: 1, Snapshot: &snapshot{position{1, i - 1}, founded()}, Entries: change.Entries}
+			}
+			must(0, f.save(whole, change))
+		}
+		saved = true
+	})
+	if must(0, w.Run(time.Minute)); !saved {
+		return false
+	}
+	m.PowerCut()
+	storage := raft.NewMemoryStorage()
+	must(newFile(m.Boot(), founded(), 1).read(storage, func(err error) { t.Error(err) }))
+	if end := must(storage.LastIndex()); end != last {
+		t.Errorf("the log ends at %d", end)
+	}
+	return true
+}
+
+func TestAVoterWithNoRoomForASecondReserveRenewsItsOwn(t *testing.T) {
+	for _, free := range []int64{reserveBytes / 8, reserveBytes / 2} {
+		if !outlastReserve(t, free) {
+			t.Errorf("with %d bytes free, it waits", free)
+		}
+	}
+}
+
+func TestKnownIssueAVoterWithNoRoomForOneMapWaitsOnceItsReserveIsUsed(t *testing.T) {
+	saved := outlastReserve(t, 0)
+	known.Issue(t, !saved, "all changes were saved: %v", saved)
 }

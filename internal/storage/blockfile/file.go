@@ -209,10 +209,13 @@ func (f *File) Close() error { return f.file.Close() }
 // Size is the file's.
 func (f *File) Size() (int64, error) { return f.file.Size() }
 
+// EndZeros is how much unwritten room EndsInZeros needs.
+const EndZeros = 16 * host.BlockBytes
+
 // EndsInZeros reports whether what follows the last good block is room that was never written:
 // one that is too short to tell, or that cannot be read, is not.
 func (f *File) EndsInZeros() bool {
-	b := make([]byte, 16*host.BlockBytes)
+	b := make([]byte, EndZeros)
 	_, err := f.file.ReadAt(b, f.Offset)
 	return err == nil && len(bytes.TrimLeft(b, "\x00")) == 0
 }
