@@ -30,10 +30,13 @@ func (g *Group) slowSync(m measured, now host.Instant) time.Duration {
 	return min(m.took, 2*g.Timing.Candidacy)
 }
 
-// wrote notes that a write has ended. It puts off this node's turn, since what it answers may take others as long.
+// wrote notes that a write has ended. In an election it puts off this node's turn, since what it answers may take others
+// as long. One that began under a leader answers no candidate, and every voter would wait for nobody.
 func (g *Group) wrote(now host.Instant) {
 	g.syncs.own = measured{now.Sub(g.syncs.began), now}
-	g.campaignAt = g.campaignAt.Add(3 * g.slowSync(g.syncs.own, now))
+	if g.syncs.began >= g.vacantAt {
+		g.campaignAt = g.campaignAt.Add(3 * g.slowSync(g.syncs.own, now))
+	}
 }
 
 func (g *Group) ownSync(now host.Instant) time.Duration {
