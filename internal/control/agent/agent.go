@@ -212,6 +212,7 @@ func (a *Agent) run() {
 		a.detector.Paused(late, now)
 		a.driver.paused(late, now)
 	}
+	a.detector.Idled(now.Sub(a.ranAt), now)
 	a.ranAt = now
 	if a.Node.Stuck() {
 		a.chooseGuide(now)

@@ -102,7 +102,7 @@ func (a *Agent) look(now host.Instant) (next host.Instant) {
 	return next
 }
 
-// suspects lists the peers that this node cannot reach, and those that are slow.
+// suspects lists the peers that this node cannot reach, and the nodes that are slow, of which it may be one.
 func (a *Agent) suspects(now host.Instant) (unreachable []partmap.Member, slow []controller.Laggard) {
 	for _, p := range a.order {
 		n := a.watchedNode(p)
@@ -115,6 +115,9 @@ func (a *Agent) suspects(now host.Instant) (unreachable []partmap.Member, slow [
 		if cause := p.Slow(now); cause != admin.KeepsUp {
 			slow = append(slow, controller.Laggard{Member: p.lastBy, Cause: cause})
 		}
+	}
+	if a.detector.KeepsFreezing(now) {
+		slow = append(slow, controller.Laggard{Member: a.self, Cause: admin.SlowProcess})
 	}
 	return unreachable, slow
 }

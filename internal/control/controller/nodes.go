@@ -89,6 +89,7 @@ func (d *draft) judgeNodes() {
 			accuser.cut, accused.cut = append(accuser.cut, to), append(accused.cut, from)
 		}
 	})
+	d.cutSlowLink()
 	for _, n := range d.m.Nodes {
 		if s := d.state(n.ID); len(s.cut) == 0 {
 			s.cutSince = 0

@@ -6,6 +6,7 @@ import (
 
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/cluster/timing"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/admit"
 	"example.com/baton/internal/storage/record"
@@ -35,6 +36,7 @@ type standing struct {
 	seemsSlow        bool           // even if that is put down to an overload
 	hung             bool           // its disk is slow, and has stalled a partition since it became so
 	resignedAt       host.Instant   // when the controller last tried to resign for being slow
+	burdenedAt       host.Instant   // when its slowness was last put down to that post
 }
 
 // penalty is a time for which a node is held back. It grows if the next comes within Timing.Probation of its end.
@@ -160,16 +162,15 @@ func (d *draft) oneZoneIsSlow() bool {
 // excuses reports whether the controller's own traffic may be what makes a node slow. In a large cluster it
 // can fill a machine's network, and a new controller would only take that to the next machine.
 func (d *draft) excuses(n *partmap.Node, cause admin.Slowness) bool {
-	const large = 16
 	self := d.m.Node(d.Self)
-	return cause == admin.SlowNetwork && len(d.m.Nodes) > large && self != nil && n.Machine == self.Machine
+	return cause == admin.SlowNetwork && len(d.m.Nodes) > timing.Few && self != nil && n.Machine == self.Machine
 }
 
 // resignIfSlow has a slow controller resign, and holds back the verdict on it for one timeout. The next controller can
 // then record that, whereas this one might never get it onto its own disk.
 func (d *draft) resignIfSlow() {
 	s := d.state(d.Self)
-	if s.slow == admin.KeepsUp {
+	if s.slow == admin.KeepsUp || d.slowedByPost(s) {
 		return
 	}
 	if s.resignedAt == 0 || d.now.Sub(s.resignedAt) > d.Timing.Probation {
@@ -179,6 +180,17 @@ func (d *draft) resignIfSlow() {
 	if due := s.resignedAt.Add(d.Timing.Timeout); d.now < due {
 		s.slow, d.again = admin.KeepsUp, min(d.again, due)
 	}
+}
+
+// slowedByPost reports that a large cluster's controller kept up until it took the post, and has been short of processor
+// time ever since. So would the next one be. It stays, and loses its other roles, which leaves it more time for this one.
+func (d *draft) slowedByPost(s *nodeState) bool {
+	slowBefore := d.now.Sub(d.began) < 3*d.Timing.StrikeGap || s.resignedAt != 0 // it takes that long to be found slow
+	if s.slow != admin.SlowProcess || len(d.m.Nodes) <= timing.Few || slowBefore || d.now.Sub(max(d.began, s.burdenedAt)) > d.Timing.Probation {
+		return false
+	}
+	s.burdenedAt = d.now
+	return true
 }
 
 // judgeStanding brings a node's penalties up to date, and what the map says of them.

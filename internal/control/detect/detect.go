@@ -32,6 +32,7 @@ type Detector struct {
 	steady         steadiness
 	mistakes       mistakes
 	pauses         stalls // its own
+	freezes        freezes
 }
 
 // Peer is what a detector knows of another node.

@@ -1,0 +1,85 @@
+//go:build !race
+
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/cluster/partmap"
+)
+
+// Delays have raised the timeout so far that each freeze ends before the node can be failed over.
+func TestANodeThatKeepsFreezingLosesItsRolesUnderOverload(t *testing.T) {
+	f, controller, victim := busy(t, 5)
+	f.queue(5*ms, 50*ms)
+	f.run(2 * time.Second)
+	for freezes := 1; freezes <= 6; freezes++ {
+		f.pause(victim, 600*ms)
+		if f.run(900 * ms); freezes >= 3 && !f.dropped(victim) {
+			t.Fatalf("it has a role after %d freezes", freezes)
+		}
+	}
+	if i := slices.IndexFunc(controller.Map().Nodes, func(n *partmap.Node) bool { return n.Shunned && n.ID != victim.Self() }); i >= 0 {
+		t.Errorf("%s is shunned too", controller.Map().Nodes[i].Name)
+	}
+	f.await("whole again", 6*time.Second, 100*ms, func(s *admin.Status) bool { return s.Healthy })
+}
+
+func TestNoActiveUsesASlowLinkUntilItRecovers(t *testing.T) {
+	for _, nodes := range []int{3, 5} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			f, controller, a := busy(t, nodes)
+			b := f.nodes[slices.IndexFunc(f.nodes, func(n *fleetNode) bool { return n != a && n != controller })]
+			f.world.Slow(a.machine, b.machine, 20*ms, 0) // by degrees, so that it is never taken for cut
+			f.run(time.Second)
+			f.world.Slow(a.machine, b.machine, 55*ms, 0)
+			f.run(3 * time.Second)
+			for range 50 {
+				if f.run(100 * ms); slices.ContainsFunc(controller.Map().Entries, func(e *partmap.Entry) bool {
+					return e.Names(a.Self()) && e.Names(b.Self()) && (e.Active.Node == a.Self() || e.Active.Node == b.Self())
+				}) {
+					t.Fatal("an active waits for that link")
+				}
+			}
+			f.world.Slow(a.machine, b.machine, 0, 0)
+			f.await("whole again", 10*time.Second, 100*ms, func(s *admin.Status) bool { return s.Healthy })
+		})
+	}
+}
+
+func TestASlowLinkIsUsedOnceNoOtherIsLeft(t *testing.T) {
+	f, a, b := busy(t, 3)
+	f.world.Slow(a.machine, b.machine, 20*ms, 0)
+	f.run(time.Second)
+	f.world.Slow(a.machine, b.machine, 55*ms, 0)
+	f.run(3 * time.Second)
+	f.lose("the third node", func(n *fleetNode) bool { return n != a && n != b })
+}
+
+// burden has whichever node is the controller stop for 90 ms in every 130, as if the post's work starved its machine.
+// It returns how often the controller changed.
+func (f *fleet) burden(span time.Duration) (changes int) {
+	var last *fleetNode
+	for began := f.world.Now(); f.world.Now()-began < span; f.run(40 * ms) {
+		if i := slices.IndexFunc(f.nodes, func(n *fleetNode) bool { return n.Controller() == n.Self() }); i >= 0 {
+			if last != nil && last != f.nodes[i] {
+				changes++
+			}
+			last = f.nodes[i]
+			f.pause(last, 90*ms)
+		}
+	}
+	return changes
+}
+
+func TestAPostThatSlowsWhoeverHoldsItIsNotPassedRound(t *testing.T) {
+	f, _ := settled(t)
+	f.run(11 * time.Second) // so the first has shown that it can keep up in the post, and must make way
+	if changes := f.burden(30 * time.Second); changes < 1 || changes > 2 {
+		t.Errorf("the controller changed %d times", changes)
+	}
+}

@@ -1,0 +1,13 @@
+# One slow link delayed writes for as long as it lasted
+
+**Found by** a reading of the journal (by a model), and then shown in the simulator.
+
+**How it showed.** One link between two sound nodes was given a delay of 55 ms. Their partitions went on waiting for it.
+
+**Cause.** It takes two witnesses to call a node's network slow, and each end had one.
+
+**Fix.** If each of two nodes finds the other's network slow, and nothing else is wrong in the cluster, the controller counts that link as cut. Beside any other trouble it is used again, since its far end may be needed.
+
+**Tests.** `TestNoActiveUsesASlowLinkUntilItRecovers`. `TestASlowLinkIsUsedOnceNoOtherIsLeft` guards against an outage from the fix.
+
+**Cost.** As at a cut, those partitions are a copy short until the link recovers, or a spare stands in. Several slow links are still left alone.
