@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/admin"
-	"example.com/baton/internal/testing/known"
 )
 
 // electAfterStall stalls every disk as the voters save a command, and then freezes the controller. It returns how long after
@@ -32,7 +31,7 @@ func electAfterStall(t *testing.T, nodes int, stall time.Duration) time.Duration
 }
 
 func TestAControllerIsElectedSoonAfterEveryDiskHasStalledOnce(t *testing.T) {
-	for _, nodes := range []int{5, 24, 60} {
+	for _, nodes := range []int{3, 5, 24, 60} {
 		for _, stall := range []time.Duration{time.Second, 2500 * ms} {
 			t.Run(fmt.Sprint(nodes, " nodes for ", stall), func(t *testing.T) {
 				if took := electAfterStall(t, nodes, stall); took > 800*ms {
@@ -41,9 +40,4 @@ func TestAControllerIsElectedSoonAfterEveryDiskHasStalledOnce(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestKnownIssueOneStallOfEveryDiskCanDelayTheNextElection(t *testing.T) {
-	took := electAfterStall(t, 3, time.Second)
-	known.Issue(t, took > 800*ms, "there was a controller %v after the stall", took)
 }

@@ -31,11 +31,13 @@ func (g *Group) slowSync(m measured, now host.Instant) time.Duration {
 }
 
 // wrote notes that a write has ended. In an election it puts off this node's turn, since what it answers may take others
-// as long. One that began under a leader answers no candidate, and every voter would wait for nobody.
+// as long. One that began under a leader answers no candidate, so the turns merely start from its end.
 func (g *Group) wrote(now host.Instant) {
 	g.syncs.own = measured{now.Sub(g.syncs.began), now}
 	if g.syncs.began >= g.vacantAt {
 		g.campaignAt = g.campaignAt.Add(3 * g.slowSync(g.syncs.own, now))
+	} else {
+		g.campaignAt = g.campaignAt.Add(now.Sub(g.vacantAt))
 	}
 }
 
