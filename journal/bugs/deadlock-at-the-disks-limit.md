@@ -19,3 +19,5 @@ Refusing a list of commands was the first plan. But a refused numbered write log
 **Tests.** `TestACheckpointLeavesTheRoomThatATrimNeeds`, `TestHeldHistoryLeavesRoomForDeletesAndForgetting`, `TestHistoryIsTrimmedForAQuotaAndGrowsOnceThatIsRaised`.
 
 **Cost and limits.** This fix [kept one full disk from being failed over](one-full-disk-stopped-reads.md), until that was fixed too. At the limit, writes that add no data can wait and get `TRYAGAIN`, where they used to run until the deadlock. Heartbeats carry two more limits. A quota is learnt only when it is first hit, so if the snapshots that a trim needs do not fit then, keys must be deleted or the quota raised.
+
+`TestKnownIssueAQuotaThatLeavesNoRoomForASnapshotStopsTrims` shows that. By then history holds the only record of the changes since the last snapshot, so none can go first. Nothing tells a node of a quota before it is hit, so it would have to keep the snapshots' room allocated at all times. That was not built.

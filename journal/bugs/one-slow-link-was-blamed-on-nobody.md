@@ -11,3 +11,5 @@
 **Tests.** `TestNoActiveUsesASlowLinkUntilItRecovers`. `TestASlowLinkIsUsedOnceNoOtherIsLeft` guards against an outage from the fix.
 
 **Cost.** As at a cut, those partitions are a copy short until the link recovers, or a spare stands in. Several slow links are still left alone.
+
+**Still open.** A node whose workers alone are starved keeps its roles: `TestKnownIssueANodeWhoseWorkersAloneAreStarvedKeepsItsRoles`. We tried counting how long a write has waited for a peer as that peer's delay. The node was dropped, but looked well once nothing waited for it, and so had eight epochs in 10 s. Roles also moved when all disks were slow. A node would have to measure its workers' wait for a core apart from their work, and heartbeats have no field for that.

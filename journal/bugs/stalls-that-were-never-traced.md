@@ -21,3 +21,7 @@ With 20 loops they showed none, against 0 and 1. That is no cure, so it was not 
 **The stall** has the length of a [lost wake-up](../fleet.md#what-those-misses-were) that was fixed earlier, in which a lone write waited for its deadline of 4 s. That is a guess.
 
 **No change** was made for these.
+
+**Why the first false alarm cannot be avoided.** Take two runs of a cluster at rest. In one a node freezes for good, and in the other a burst keeps it off its core from the same moment, for longer than a failover takes. Until it runs again its peers get the same packets in both, and it can do nothing itself. So whatever fails it over in time in the first does so in the second.
+
+**A controller that was replaced though it was not cut off,** as in 2 of 16 cuts on a fleet, did not show in four more seeds of `TestTheControllerKeepsUpOnASlowNetwork`, which cuts a tenth of 240 simulated nodes. That has no processors. A starved controller [did resign](the-controllers-post-went-round.md), which may have been it.

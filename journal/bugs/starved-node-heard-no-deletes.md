@@ -20,3 +20,5 @@ The comparison at first used the sizes that nodes report for placement, which le
 **Cost and limits.** A folder takes 4 KiB more for each partition, allocated and not written. The map and the reports each have one more optional field. A shed copy can no longer help a forced recovery. At first only the half counted, so a node stayed out although two fifths had been deleted and the rest fitted.
 
 That rule keeps half a journal more free than the disk's limit does. So with a journal of 128 MiB and 345 MiB of keys left, a node whose files had taken 734 MiB returned, and three with 684 to 726 stayed out, though by our sums the keys would just have fitted. That stays open, since a node that sheds too soon loses its copies for nothing. `e2e/known/starved_node_needs_half_deleted.py` deletes a third, to be clear of that edge.
+
+We also tried shedding as soon as the snapshots that are left would fit, with no room for history. That case still failed, so we took it out. The plan gives a disk no copy without that room either, so both rules would have to give up the margin that keeps a refilled node from being full at once.
