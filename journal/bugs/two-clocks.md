@@ -10,6 +10,6 @@
 
 A clock that is behind by less than the stop lasted cannot be told from the other being ahead. The earlier then still wins, since the later might end every hold, and status names the node that differs.
 
-**Test.** `TestOfTwoClocksTheOneThatIsBehindTheLogLoses`.
+**Test.** `TestOfTwoClocksTheOneThatIsBehindTheLogLoses`. `TestKnownIssueOfTwoClocksOneThatIsBehindByLessThanTheStopWins` shows what is left.
 
 **Cost.** None.
