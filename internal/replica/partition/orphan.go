@@ -15,8 +15,8 @@ import (
 // Neither happens until the copy has been vetted against the partition's last forced recovery: its log is compared with
 // the active's, and if it has changes that the recovery gave up, it is an orphan, and is first set aside as a file.
 //
-// A recovery from two old disks gives changes up too, and no map tells of that. So a copy is vetted once more before it
-// discards saved changes that the active is not known to have.
+// A recovery from two old disks gives changes up too, as does a restore that loads a partition anew, and no map tells of
+// those. So a copy is vetted once more before it discards saved changes that the active is not known to have.
 //
 // None of this is stored. A node that restarts vets its copies again.
 type vetting struct {
@@ -127,8 +127,10 @@ func (v Vetting) Compare(active record.FailoverLog) {
 	defer c.unlock()
 	shared, kept, unsure := c.agreedWith(active)
 	followed := shared.Epoch() >= v.recovery.epoch || c.sharesLastRecovery(active) || unsure && c.leadsTo(active)
-	forgotten := !unsure && kept < c.log.SavedPoint().Seq && c.log.Branches.LastLoss() == active.LastLoss()
-	if !forgotten && (followed || kept >= c.log.Last.Seq) {
+	if !unsure && (kept < c.log.SavedPoint().Seq || active.LastLoss() > shared) {
+		followed = false // the logs show a loss, whatever the map says
+	}
+	if followed || kept >= c.log.Last.Seq {
 		c.vetted = v.recovery
 	} else {
 		c.orphanedBy, c.keptSeq, c.keptUnsure = v.recovery, kept, unsure
