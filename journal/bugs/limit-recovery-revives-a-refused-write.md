@@ -8,6 +8,6 @@ The image is the same whether the write was later acknowledged or refused. So no
 
 | Attempt | Outcome |
 |---|---|
-| Answer `UNKNOWN` for every abandoned write | Built, for direct clients. The case then gets no refusal. But a deposed active's clients get errors in ordinary failovers, where they were redirected: in 80 seeds of `leases`, 434 calls were in doubt in place of 141. The scripted tests that require those redirects fail. A gateway, which can refuse a write after an abandoned sending, would need the same. Not kept. |
+| Answer `UNKNOWN` for every abandoned write | Built, for direct clients. The case then gets no refusal. But a deposed active's clients get errors in ordinary failovers, where they were redirected: in 80 seeds of `leases`, 434 calls were in doubt in place of 141. The scripted tests that require those redirects fail. A gateway, which can refuse a write after an abandoned sending, would need the same. It was undone, since the new bug is the worse: a plain failover breaks the promise that other copies redirect a write, whereas the old one takes the loss of a whole set and an image from that very second. |
 | Drop the kept copy's tail beyond what it knows to be saved | Only reasoned. A copy's disk learns that a record is saved from the next one, so most recoveries would lose an acknowledged write that is on the disk. |
 | Keep each branch's start in the map, and refuse only once it is there | Not built. It needs a new format level, a commit of the map for each failover, and a list as long as an image can be old. It fails when the voters' disks are old too. |
