@@ -277,7 +277,11 @@ func (p *blockedPop) writeAnswered(reply []byte) []byte {
 		p.end()
 		return reply
 	}
-	p.sawEmpty = true
+	if ran := len(reply) > 0; ran {
+		p.sawEmpty = true
+	} else {
+		p.answered = false
+	}
 	p.client.task.Post()
 	return nil
 }
@@ -326,10 +330,8 @@ func (q *queue) postponePops() {
 		}
 	}
 	for _, p := range unsent {
-		sawEmpty := p.sawEmpty
 		q.withdraw(p.write)
 		p.client.answer(p.write, nil)
-		p.sawEmpty, p.answered = sawEmpty, false
 		p.waitAgain()
 	}
 }

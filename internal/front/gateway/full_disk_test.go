@@ -180,3 +180,15 @@ func (w *world) checkSlowTrim(removeTime time.Duration, refusals []string, fillD
 	w.pass(removeTime)
 	c.says("INCR {k}count", ":1")
 }
+
+// Its write was sent twice, so it is emptied to let its number go. That says nothing of the list.
+func TestAPopThatLacksRoomDoesNotCallItsListEmpty(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	c := w.dial().says("RPUSH {k}jobs a", ":1")
+	w.slowTrimsDown(time.Minute)
+	w.fillDisksGently()
+	c.send("BLMOVE {k}jobs {k}taken LEFT LEFT 0.5")
+	w.pass(100 * ms)
+	w.loseAnswers()
+	c.expect("-UNAVAILABLE…")
+}
