@@ -156,6 +156,23 @@ type row struct {
 	want  string
 }
 
+// Its one answer is the whole set's, and has only one bad disk.
+func TestALoneCopyIsRecoveredOnlyIfItIsSound(t *testing.T) {
+	for _, r := range []row{
+		{"sound", func(o *board) { o.answer(a, 1, 5) }, "a': recovery"},
+		{"empty", func(o *board) { o.answer(a, 0, 0) }, "a: created"},
+		{"damaged", func(o *board) { o.answer(a, 1, 5).Damaged = true }, "a: created"},
+	} {
+		o := newBoard(a)
+		o.restart(a)
+		r.event(o)
+		o.run(200 * time.Millisecond)
+		if got := fmt.Sprint(o, ": ", o.m.Entries[0].Cause); got != r.want {
+			t.Errorf("%s: got %q, want %q", r.name, got, r.want)
+		}
+	}
+}
+
 func checkRows(t *testing.T, rows []row) {
 	for _, r := range rows {
 		t.Run(r.name, func(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/format"
+	"example.com/baton/internal/replica/admit"
 	"example.com/baton/internal/replica/partition"
 )
 
@@ -86,6 +87,40 @@ func TestAnActiveThatCannotSaveItsTailGivesSnapshotsWithoutIt(t *testing.T) {
 		k.settle(a, spare)
 		want(k, "a read on the spare", spare.read().value, write.value)
 	}
+}
+
+// A refill from nothing would be repeated for ever, and the active cannot save until the spare has caught up.
+func TestAnActiveThatRefusesAFreshSnapshotSendsItsLog(t *testing.T) {
+	for name, refuse := range map[string]func(a *node) (end func()){
+		"it is taking another": func(a *node) func() {
+			s, err := a.StartSnapshot()
+			want(a.cluster, "starting that one", err, nil)
+			return func() { s.Close(false) }
+		},
+		"it is short of memory": func(a *node) func() {
+			a.full = admit.Memory
+			a.tick()
+			return func() { a.full = admit.None }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			k, a, _, spare, write := startLateEpoch(t, (*node).hangUp)
+			end := refuse(a)
+			want(k, "whether it gives one from memory", a.StartFresh(a.Seal()) != nil, false)
+			k.settle(a, spare)
+			want(k, "whether the spare was refilled", spare.refill, false)
+			want(k, "the end of its log", spare.Marks().Last, a.Marks().Last)
+			end()
+			k.epoch(partmap.Failover, set(spare, a))
+			k.settle(a, spare)
+			want(k, "a read on the spare", spare.read().value, write.value)
+		})
+	}
+}
+
+func TestOnlyAnEpochsActiveGivesAFreshSnapshot(t *testing.T) {
+	k, a, _, _, _ := startLateEpoch(t, (*node).hangUp)
+	want(k, "whether it gives one for its last epoch", a.StartFresh(a.Seal()-1) != nil, false)
 }
 
 func TestACommandThatMeetsALongRewindIsWoken(t *testing.T) {

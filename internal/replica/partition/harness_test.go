@@ -57,6 +57,7 @@ type node struct {
 	refill   bool
 	heardAt  map[partmap.NodeID]host.Instant // by heartbeat
 	aheadMs  int64                           // of its clock
+	full     admit.Shortage
 	slack    time.Duration
 	longWork []func() // put aside, and not yet done
 }
@@ -221,7 +222,7 @@ func (n *node) tick() {
 	n.duties = partition.Duties{Again: host.Never}
 	n.Tick(&partition.Tick{
 		Now: n.cluster.now, NowMs: n.nowMs(), Map: n.view, Random: n.world.Rand().Uint64(), HandOvers: 1, Slack: n.slack,
-		Full:    func(partmap.NodeID) admit.Shortage { return admit.None },
+		Full:    func(partmap.NodeID) admit.Shortage { return n.full },
 		Doubted: func(id partmap.NodeID) bool { return n.cluster.now.Sub(n.heardAt[id]) > lease },
 	}, &n.duties)
 }
