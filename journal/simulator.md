@@ -152,10 +152,10 @@ A smaller run found that a peer's full disk was remembered after its heartbeats 
 At 7726728, 50,400 seeds of `cluster` and about 16,000 of the three families with gateways ran. One failure was the simulator's: a clone that moved took the original's address. Five concerned [clocks](clocks.md) and [the limit on age](history-age.md). These are still open:
 
 - **Two never settled** (`cluster` 3002036, `databases` 3170004). Their seeds had shrunk the timeout to 1.6 and 3.1 ms and the memory of stalls to 94 ms, so a stall of 7 ms a few times a second was always a surprise. [Since fixed](bugs/hiccups-failed-nodes-over-for-ever.md).
-- **One cut of 1.35 s** in one direction outlasted a gateway's timeout (`databases` 3230037). We did not trace it past the new map.
+- **One cut of 1.35 s** in one direction outlasted a gateway's timeout (`databases` 3230037). A later replay showed that the partition needed no role change. Its active went on refusing commands, and served only 0.58 s after the cut. That fits a [lost dial](lost-dials.md), which was mended afterwards. `TestAGatewayHidesTheLongestCutsThatItMust` has since passed 900 cuts of 1.3 to 1.4 s, on 300 seeds.
 - **Eleven got no verdict** within the checker's 30 s, all with gateways. An earlier one of that kind had trimmed gaps and 247 calls in doubt, and passed when it was replayed alone, in 26 s.
   Seed 400086 of `messages` got none at 1105faf5. Five writes in doubt took effect in one trimmed gap, and the quick searches allow four. It passed in 2 s when writes sent during the gap were not counted against that.
-  Of 1,200 later seeds one got none (`gateway` 12001153, at 7fbc0ce). One group had seven trimmed gaps and 25 writes in doubt. Its history was valid: an order was found in 17 s once the 11 of those that nobody ever saw were left out. The checker does not try that by itself.
+  Of 1,200 later seeds one got none (`gateway` 12001153, at 7fbc0ce). One group had seven trimmed gaps and 25 writes in doubt. Its history was valid: an order was found in 17 s once the 11 of those that nobody ever saw were left out. The checker of today passes that record in 0.4 s.
 
 ## What is still outside
 

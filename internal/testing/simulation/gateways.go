@@ -151,7 +151,8 @@ func resetGateway(c *cluster, _ *server) {
 type hidden struct {
 	faults        []fault
 	lasts         time.Duration
-	includesLoads bool // the time to load is part of that
+	least         time.Duration // that one lasts
+	includesLoads bool          // the time to load is part of that
 }
 
 var (
@@ -201,7 +202,7 @@ func (c *cluster) strikeInCalm(h hidden) error {
 		defer func() { c.loadedBy = 0 }()
 	}
 	pick(c.run, h.faults...)(c, pick(c.run, c.inService()...))
-	if err := c.pass(c.upTo(h.lasts)); err != nil {
+	if err := c.pass(h.least + c.upTo(h.lasts-h.least)); err != nil {
 		return err
 	}
 	c.heal()
