@@ -120,7 +120,7 @@ func TestBackupUnderLoadRestoresAndRollsConsumersBack(t *testing.T) {
 	}
 	noError(t, old.Close())
 
-	restored := testcluster.New(t, testcluster.Options{Nodes: 3, NoInit: true, Flags: []string{testcluster.PatientFlag}})
+	restored := testcluster.New(t, testcluster.Options{Nodes: 3, NoInit: true})
 	t.Log(succeeds(restored.RunCLI(ctx, "restore", dir))(t))
 	rollbacks := map[int]uint64{}
 	for _, line := range follow(restored) {

@@ -29,7 +29,7 @@ func changedKeys(o operator, flags ...string) string {
 
 func TestDatabasesAreFollowedLimitedAndRestored(t *testing.T) {
 	ctx, work := t.Context(), t.TempDir()
-	c := testcluster.New(t, testcluster.Options{Partitions: 4, Flags: []string{testcluster.PatientFlag}})
+	c := testcluster.New(t, testcluster.Options{Partitions: 4})
 	o, gateway := operate(t, c), wire.Dial(t, succeeds(c.StartGateway(ctx))(t).Addr, 2)
 	follows := func(o operator, want string, flags ...string) {
 		t.Helper()
@@ -80,7 +80,7 @@ func TestDatabasesAreFollowedLimitedAndRestored(t *testing.T) {
 		t.Errorf("the consumers left are %+v", left)
 	}
 
-	fresh := testcluster.New(t, testcluster.Options{NoInit: true, Flags: []string{testcluster.PatientFlag}})
+	fresh := testcluster.New(t, testcluster.Options{NoInit: true})
 	restored := operate(t, fresh)
 	restored.cli("restore", filepath.Join(work, "backup"))
 	follows(restored, "0:hold 0:seat 2:job 2:queue", "--database", "0,2", "--from", "snapshot")
@@ -92,7 +92,7 @@ func TestDatabasesAreFollowedLimitedAndRestored(t *testing.T) {
 
 // A cluster client learns its map on a connection that has chosen the database, and then follows it through a move.
 func TestAClusterClientUsesADatabaseWithoutAGateway(t *testing.T) {
-	ctx, c := t.Context(), testcluster.New(t, testcluster.Options{Partitions: 4, Flags: []string{testcluster.PatientFlag}})
+	ctx, c := t.Context(), testcluster.New(t, testcluster.Options{Partitions: 4})
 	o := operate(t, c)
 	app := redis.NewClusterClient(&redis.ClusterOptions{Addrs: c.Addrs(), ReadTimeout: 20 * time.Second, NewClient: func(options *redis.Options) *redis.Client {
 		options.DB = 3

@@ -54,7 +54,7 @@ func TestUnreadHoldsExpireOnceEvenIfTheirActiveDies(t *testing.T) {
 
 func TestMassExpiryLeavesWritesRunning(t *testing.T) {
 	const keys = 200_000
-	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 16, Flags: []string{testcluster.PatientFlag}})
+	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 16})
 	m := d.follow(changes.Config{From: changes.Now, Prefixes: []string{"mass:"}})
 	deadline := time.Now().Add(10 * time.Second)
 	// A node logs only so many bytes of expiries for each sync. So long keys take dozens of syncs, however fast the machine.

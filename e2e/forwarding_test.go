@@ -22,7 +22,7 @@ func TestAForwardedScriptHasItsUsersRights(t *testing.T) {
 func forwardAScript(t *testing.T, options testcluster.Options, prepare func(*testcluster.Node)) {
 	users := filepath.Join(t.TempDir(), "users")
 	noError(t, os.WriteFile(users, []byte("shop data hush-shop prefix=shop:\n"), 0o600))
-	options.Nodes, options.Partitions, options.Flags = 3, 1, []string{"--users-file", users, testcluster.PatientFlag}
+	options.Nodes, options.Partitions, options.Flags = 3, 1, []string{"--users-file", users}
 	options.Env, options.Login.Password = []string{"BATON_PASSWORD=hush", "BATON_SECRET=hush-cluster-secret"}, "hush"
 	c := testcluster.New(t, options)
 	prepare(c.Node(0))
@@ -39,7 +39,7 @@ func forwardAScript(t *testing.T, options testcluster.Options, prepare func(*tes
 
 func TestALargeForwardedPipelineKeepsItsOrder(t *testing.T) {
 	const rounds = 4000
-	c := wire.New(t, testcluster.PatientFlag)
+	c := wire.New(t)
 	conn, value := c.Dial("{a}"), strings.Repeat("v", 3<<20)
 	conn.Want("+OK", "WATCH", "{a}")
 	c.Move("{a}", c.Partition("{a}").Replicas[0])
@@ -60,7 +60,7 @@ func TestALargeForwardedPipelineKeepsItsOrder(t *testing.T) {
 }
 
 func TestAForwardedReplyIsInItsConnectionsProtocol(t *testing.T) {
-	c := wire.New(t, testcluster.PatientFlag)
+	c := wire.New(t)
 	pipeline := [][]string{
 		{"DEL", "{a}h", "{a}z"}, {"HSET", "{a}h", "seat", "17"}, {"ZADD", "{a}z", "1.5", "ada"},
 		{"HGETALL", "{a}h"}, {"ZSCORE", "{a}z", "ada"}, {"GET", "{a}"}, {"BLPOP", "{a}", "0.01"},
@@ -79,7 +79,7 @@ func TestAForwardedReplyIsInItsConnectionsProtocol(t *testing.T) {
 // The scripts share a partition, so the last is answered after seconds.
 func TestForwardedCommandsWaitForAnActiveThatIsAtWork(t *testing.T) {
 	const workers, slowPop = 8, "for i = 1, 3e7 do end return redis.call('LPOP', KEYS[1])"
-	c := wire.New(t, testcluster.PatientFlag)
+	c := wire.New(t)
 	here := "0"
 	for i := 1; c.Active(here) == c.Active("jobs"); i++ {
 		here = strconv.Itoa(i)

@@ -28,16 +28,7 @@ import (
 
 // replaceable starts a cluster, and a gateway that can hand over.
 func replaceable(t *testing.T, flags ...string) (*testcluster.Cluster, *testcluster.Gateway) {
-	return replaceableWith(t, nil, flags)
-}
-
-// replaceableWithoutFailovers is for tests of what a failover would end too, such as a watch or a direct client's write.
-func replaceableWithoutFailovers(t *testing.T) (*testcluster.Cluster, *testcluster.Gateway) {
-	return replaceableWith(t, []string{testcluster.PatientFlag}, nil)
-}
-
-func replaceableWith(t *testing.T, nodeFlags, flags []string) (*testcluster.Cluster, *testcluster.Gateway) {
-	c := testcluster.New(t, testcluster.Options{Nodes: 3, Partitions: 8, Flags: nodeFlags})
+	c := testcluster.New(t, testcluster.Options{Nodes: 3, Partitions: 8})
 	return c, succeeds(c.StartGateway(t.Context(), append([]string{testcluster.HandoverFlag, "--timeout=30s"}, flags...)...))(t)
 }
 
@@ -123,7 +114,7 @@ func timesLogged(t *testing.T, g *testcluster.Gateway, text string) int {
 }
 
 func TestAHandoverKeepsBusyConnectionsAndRunsEachWriteOnce(t *testing.T) {
-	_, g := replaceableWithoutFailovers(t)
+	_, g := replaceable(t)
 	ctx, crew := t.Context(), newCrew(t)
 	for i := range 8 {
 		options := redis.Options{Addr: []string{g.Addr, g.ClusterAddr}[i%2], Protocol: 2 + i/4}
@@ -162,7 +153,7 @@ func TestAHandoverKeepsBusyConnectionsAndRunsEachWriteOnce(t *testing.T) {
 }
 
 func TestAHandoverKeepsWhatAConnectionHasBegun(t *testing.T) {
-	_, g := replaceableWithoutFailovers(t)
+	_, g := replaceable(t)
 	ctx := t.Context()
 	named, lost, untouched, touched, other := wire.Dial(t, g.Addr, 3), wire.Dial(t, g.Addr, 2), wire.Dial(t, g.Addr, 2), wire.Dial(t, g.Addr, 2), wire.Dial(t, g.Addr, 2)
 	named.Pipeline([]string{"SELECT", "3"}, []string{"CLIENT", "SETNAME", "till"}, []string{"SET", "seat", "ada"})
@@ -221,7 +212,7 @@ func TestAHandoverKeepsWhatAConnectionHasBegun(t *testing.T) {
 }
 
 func TestBlockedPopsKeepTheirOrderThroughAHandover(t *testing.T) {
-	_, g := replaceableWithoutFailovers(t)
+	_, g := replaceable(t)
 	ctx, pusher, apps := t.Context(), steadfast(t, redis.Options{Addr: g.Addr}), [3]*redis.Client{}
 	for i := range slices.Backward(apps[:]) { // the order in which they move
 		apps[i] = steadfast(t, redis.Options{Addr: g.Addr})
@@ -249,7 +240,7 @@ func TestBlockedPopsKeepTheirOrderThroughAHandover(t *testing.T) {
 }
 
 func TestSubscribersHearEachMessageOnceThroughHandovers(t *testing.T) {
-	c, g := replaceableWithoutFailovers(t)
+	c, g := replaceable(t)
 	ctx, hearers, publishers, direct := t.Context(), newCrew(t), newCrew(t), appOf(t, c)
 	for i := range 30 {
 		app := steadfast(t, redis.Options{Addr: g.Addr, Protocol: 2 + i%2})
@@ -291,7 +282,7 @@ func TestSubscribersHearEachMessageOnceThroughHandovers(t *testing.T) {
 }
 
 func TestAConsumerGetsEachChangeOnceThroughHandovers(t *testing.T) {
-	c, g := replaceableWithoutFailovers(t)
+	c, g := replaceable(t)
 	ctx, app, direct, cursor := t.Context(), steadfast(t, redis.Options{Addr: g.Addr}), appOf(t, c), any("0")
 	nextKeys := func() (keys []string, err error) {
 		for len(keys) == 0 {
@@ -331,7 +322,7 @@ func TestAConsumerGetsEachChangeOnceThroughHandovers(t *testing.T) {
 }
 
 func TestClientsThatShareANameKeepTheirSharesThroughHandovers(t *testing.T) {
-	c, g := replaceableWithoutFailovers(t)
+	c, g := replaceable(t)
 	ctx, direct := t.Context(), appOf(t, c)
 	apps, cursors := make([]*redis.Client, 3), make([]any, 3)
 	for i := range apps {

@@ -12,7 +12,7 @@ import (
 const savedFiles = "../internal/front/rdb/testdata/"
 
 func TestImportFromFiles(t *testing.T) {
-	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 16, Flags: []string{testcluster.PatientFlag}})
+	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 16})
 	whole, dir := succeeds(os.ReadFile(savedFiles+"valkey-9.1.rdb"))(t), t.TempDir()
 	flipped := []byte(string(whole))
 	flipped[len(whole)-20] ^= 1

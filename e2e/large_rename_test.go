@@ -110,7 +110,7 @@ func TestALargeKeyOfEveryTypeIsRenamedForGood(t *testing.T) {
 }
 
 func TestALargeRenameInATransactionAcrossPartitions(t *testing.T) {
-	c := wire.New(t, testcluster.PatientFlag)
+	c := wire.New(t)
 	conn, far := wire.Dial(t, succeeds(c.StartGateway(t.Context(), "--timeout", "1m"))(t).Addr, 2), c.Neighbour("{k}")
 	fillLarge(conn, "list", "{k}old")
 	want := describeLarge(conn, "list", "{k}old")

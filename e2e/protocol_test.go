@@ -10,12 +10,11 @@ import (
 	"sync"
 	"testing"
 
-	"example.com/baton/internal/testing/testcluster"
 	"example.com/baton/internal/testing/testcluster/wire"
 )
 
 func TestPipelineKeepsItsOrder(t *testing.T) {
-	c := wire.New(t, testcluster.PatientFlag)
+	c := wire.New(t)
 	keys := []string{"a", c.Neighbour("a")}
 	var commands [][]string
 	var want []string
@@ -41,7 +40,7 @@ func TestPipelineKeepsItsOrder(t *testing.T) {
 // A client resends what was refused, so nothing behind a refused command may have run.
 func TestPipelineKeepsItsOrderThroughAMove(t *testing.T) {
 	const commands = 30_000
-	c := wire.New(t, testcluster.PatientFlag)
+	c := wire.New(t)
 	p, conn := c.Partition("list"), c.Dial("list")
 	c.Move("list", p.Replicas[0])
 	// Slow scripts stretch the pipeline over the partition's return.
@@ -74,7 +73,7 @@ func TestPipelineKeepsItsOrderThroughAMove(t *testing.T) {
 
 // Many clients send all of a pipeline before they read, so the server must go on reading.
 func TestHugePipelinesComplete(t *testing.T) {
-	c := wire.New(t, testcluster.PatientFlag)
+	c := wire.New(t)
 	conn, key, value := c.Dial("{a}"), "{a}"+strings.Repeat("k", 100), strings.Repeat("v", 1000)
 	conn.Want("+OK", "SET", key, value)
 	for _, test := range []struct {
@@ -99,7 +98,7 @@ func TestHugePipelinesComplete(t *testing.T) {
 }
 
 func TestBadInputGetsAClearErrorAndHarmsNoOtherConnection(t *testing.T) {
-	c := wire.New(t, testcluster.PatientFlag, "--workers", "1")
+	c := wire.New(t, "--workers", "1")
 	bystander, addr := c.Dial("a"), c.Active("a").Addr
 	bystander.Want("+OK", "MULTI")
 	bystander.Want("+QUEUED", "GET", "a")

@@ -24,7 +24,7 @@ type limitedCluster struct {
 func newLimitedCluster(t *testing.T, users ...string) *limitedCluster {
 	c := &limitedCluster{t: t, files: settingsFolder{t, t.TempDir()}}
 	usersFlag := "--users-file=" + c.files.write("users", users...)
-	options := testcluster.Options{Nodes: 3, Partitions: 4, Flags: []string{usersFlag, testcluster.PatientFlag}, Env: []string{"BATON_PASSWORD=default"}}
+	options := testcluster.Options{Nodes: 3, Partitions: 4, Flags: []string{usersFlag}, Env: []string{"BATON_PASSWORD=default"}}
 	options.Login.Password = "default"
 	c.Cluster = testcluster.New(t, options)
 	c.gateway = succeeds(c.StartGateway(t.Context(), usersFlag))(t)

@@ -12,7 +12,6 @@ import (
 	"example.com/baton/changes"
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/front/command/commandtest"
-	"example.com/baton/internal/testing/testcluster"
 	"example.com/baton/internal/testing/testcluster/wire"
 )
 
@@ -167,7 +166,7 @@ func TestRoleChangeAbortsAWatch(t *testing.T) {
 }
 
 func TestTransactionMistakes(t *testing.T) {
-	c := wire.New(t, testcluster.PatientFlag)
+	c := wire.New(t)
 	conn := c.Dial("{a}")
 	for _, test := range []struct{ commands, replies string }{
 		{"EXEC; DISCARD", "-ERR EXEC without MULTI; -ERR DISCARD without MULTI"},

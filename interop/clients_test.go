@@ -73,7 +73,7 @@ func failOver(t *testing.T, name string, recommended bool, victimKey string) {
 }
 
 func TestRueidisCannotCacheWhatWillNotBeInvalidated(t *testing.T) {
-	c := wire.New(t, testcluster.PatientFlag)
+	c := wire.New(t)
 	c.Dial("price").Want("+OK", "SET", "price", "10")
 	gateway, _ := startGateway(t, c.Cluster)
 	for _, options := range []rueidis.ClientOption{
@@ -115,7 +115,7 @@ func runBenchmark(t *testing.T, addr string, flags ...string) {
 }
 
 func TestCommandLineTools(t *testing.T) {
-	c := testcluster.New(t, testcluster.Options{Flags: []string{testcluster.PatientFlag}})
+	c := testcluster.New(t, testcluster.Options{})
 	for i, addr := range c.Addrs() {
 		if got := runTool(t, addr, "valkey-cli", "-c", "INCR", "visits"); got != strconv.Itoa(i+1) {
 			t.Errorf("valkey-cli -c, started at node %d, printed %q", i, got)

@@ -44,7 +44,7 @@ func bytesOf(args []string) (all [][]byte) {
 }
 
 func TestRandomTransactionsAcrossPartitionsAgreeWithValkey(t *testing.T) {
-	gateway, _ := startGateway(t, testcluster.New(t, testcluster.Options{Partitions: 8, Flags: []string{testcluster.PatientFlag}}))
+	gateway, _ := startGateway(t, testcluster.New(t, testcluster.Options{Partitions: 8}))
 	valkey := commandtest.StartValkey(t)
 	for seed := *firstSeed; seed < *firstSeed+max(*seeds/2, 1); seed++ {
 		proto := 2 + int(seed%2)

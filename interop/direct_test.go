@@ -21,7 +21,7 @@ import (
 // Each program counts up a key on default options, and fails at a count that is not the next.
 func TestMovesMakeNoDirectClientRepeatOrReorderAWrite(t *testing.T) {
 	must(t, installJS())
-	c := wire.New(t, testcluster.PatientFlag)
+	c := wire.New(t)
 	var clients sync.WaitGroup
 	for name, program := range map[string][]string{
 		"ioredis 5":    {"node", drivers.Path("js", "count.js")},
@@ -51,7 +51,7 @@ func TestMovesMakeNoDirectClientRepeatOrReorderAWrite(t *testing.T) {
 }
 
 func TestAMoveAbortsRedisPysWatchedTransaction(t *testing.T) {
-	c := wire.New(t, testcluster.PatientFlag)
+	c := wire.New(t)
 	converse(t, "python3", []string{drivers.Path("python", "direct.py"), "watch", c.Addrs()[0], "seat"},
 		func() { c.Move("seat", c.Partition("seat").Replicas[0]) },
 		func() { c.Dial("seat").Want("+OK", "SET", "seat", "bob") })

@@ -87,7 +87,7 @@ func eachClient(t *testing.T, ports []drivers.Options, test func(caller, drivers
 }
 
 func TestEveryClientThroughTheGateway(t *testing.T) {
-	plain, cluster := startGateway(t, testcluster.New(t, testcluster.Options{Partitions: 16, Flags: []string{testcluster.PatientFlag}}))
+	plain, cluster := startGateway(t, testcluster.New(t, testcluster.Options{Partitions: 16}))
 	eachClient(t, []drivers.Options{plain, cluster}, func(c caller, o drivers.Options) {
 		c.want(drivers.Command, "GET @{a}1", "")
 		c.want(drivers.Command, "INCR @{a}1", "1")
@@ -136,7 +136,7 @@ func TestEveryClientLogsInThroughTheGateway(t *testing.T) {
 }
 
 func TestCommandLineToolsThroughTheGateway(t *testing.T) {
-	c := testcluster.New(t, testcluster.Options{Partitions: 64, Flags: []string{testcluster.PatientFlag}})
+	c := testcluster.New(t, testcluster.Options{Partitions: 64})
 	plain, _ := startGateway(t, c)
 	addr := plain.Addrs[0]
 	runBenchmark(t, addr)

@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"example.com/baton/internal/front/command/commandtest"
-	"example.com/baton/internal/testing/testcluster"
 	"example.com/baton/internal/testing/testcluster/wire"
 )
 
@@ -151,7 +150,7 @@ func TestPublishAndSubscribeAgreeWithValkey(t *testing.T) {
 		proto, viaGateway := 2+int(seed%2), seed/2%2 == 0
 		t.Run(fmt.Sprintf("seed %d in RESP%d, through a gateway: %t", seed, proto, viaGateway), func(t *testing.T) {
 			t.Parallel()
-			cluster, valkey := wire.New(t, testcluster.PatientFlag), commandtest.StartValkey(t)
+			cluster, valkey := wire.New(t), commandtest.StartValkey(t)
 			addr := cluster.Active("{k}").Addr
 			if viaGateway {
 				g, err := cluster.StartGateway(t.Context(), "--workers", "1") // so that no count lags behind an UNSUBSCRIBE

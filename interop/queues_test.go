@@ -19,7 +19,7 @@ func TestStreamQueuesWorkOnValkey(t *testing.T) {
 }
 
 func TestStreamQueuesWorkAtTheirDatabasesNode(t *testing.T) {
-	c := testcluster.New(t, testcluster.Options{Partitions: 16, Flags: []string{testcluster.PatientFlag}})
+	c := testcluster.New(t, testcluster.Options{Partitions: 16})
 	plain, _ := startGateway(t, c)
 	wire.Dial(t, plain.Addrs[0], 2).Pipeline([]string{"SELECT", "1"}, []string{"GET", "k"}) // which lays it out
 	for _, queue := range streamQueues {

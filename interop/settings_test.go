@@ -16,7 +16,6 @@ import (
 
 	"github.com/redis/rueidis"
 
-	"example.com/baton/internal/testing/testcluster"
 	"example.com/baton/internal/testing/testcluster/wire"
 	"example.com/baton/interop/drivers"
 )
@@ -24,7 +23,7 @@ import (
 // A client that gives up on a waiting pop may do so just as it is served, and so lose the element.
 func TestRecommendedSettingsLetAPopWait(t *testing.T) {
 	const pastEveryTimeout = 4 * time.Second
-	c, names := wire.New(t, testcluster.PatientFlag), append([]string{"redis-py"}, drivers.Tuned...)
+	c, names := wire.New(t), append([]string{"redis-py"}, drivers.Tuned...)
 	node := c.Dial("jobs")
 	clients := map[string]drivers.Client{}
 	var workers sync.WaitGroup
@@ -56,7 +55,7 @@ func TestRecommendedSettingsLetAPopWait(t *testing.T) {
 }
 
 func TestRedisPysSettingsKeepAPipelinesOrderAndAQuietSubscriber(t *testing.T) {
-	c := wire.New(t, testcluster.PatientFlag)
+	c := wire.New(t)
 	for _, python := range []string{"python3", "/usr/bin/python3"} {
 		for _, check := range []string{"order", "quiet", "refresh", "bounded", "outlasting"} {
 			out, err := exec.CommandContext(t.Context(), python, "-B", drivers.Path("python", "settings.py"), check, c.Addrs()[0]).CombinedOutput()
@@ -88,7 +87,7 @@ func converse(t *testing.T, python string, args []string, steps ...func()) {
 }
 
 func TestRedisPysSettingsRunNoTransactionWithoutItsWatch(t *testing.T) {
-	c := wire.New(t, testcluster.PatientFlag)
+	c := wire.New(t)
 	converse(t, "python3", []string{drivers.Path("python", "settings.py"), "watched", c.Addrs()[0]}, func() {
 		c.Move("seat", c.Partition("seat").Replicas[0])
 	})

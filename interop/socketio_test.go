@@ -34,7 +34,7 @@ func (s shop) chat(string) work {
 func TestSocketIOWorksWithEachLibraryThroughAGatewayAndWithout(t *testing.T) {
 	for _, adapter := range []string{"plain node-redis", "plain ioredis", "sharded node-redis", "sharded ioredis", "streams node-redis", "streams ioredis"} {
 		t.Run(adapter, func(t *testing.T) {
-			c := testcluster.New(t, testcluster.Options{Partitions: 16, Flags: []string{testcluster.PatientFlag}})
+			c := testcluster.New(t, testcluster.Options{Partitions: 16})
 			plain, _ := startGateway(t, c)
 			for door, addrs := range map[string][]string{"gateway": plain.Addrs, "nodes": c.Addrs()} {
 				t.Run(door, func(t *testing.T) { // which ends the servers, so that the next are alone

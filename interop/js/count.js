@@ -16,7 +16,7 @@ const gapMs = 20;
 async function main() {
   const cluster = new Cluster([{ host, port: Number(port) }]);
   await cluster.del(key);
-  let [count, refreshed] = [0, false];
+  let [count, excused, refreshed] = [0, 0, false];
   cluster.on('refresh', () => (refreshed = true));
   for (const end = performance.now() + 10000; performance.now() < end; refreshed = false) {
     const stream = [];
@@ -32,9 +32,11 @@ async function main() {
       // The gap came after the check, so the last pair may have passed the others.
       assert(counts.slice(1, -2).every((next, i) => counts[i] < next), `out of order: ${counts}`);
       counts.sort((a, b) => a - b);
+      excused += 2;
     }
     for (const next of counts) assert.equal(next, ++count);
   }
+  assert(excused < count / 2, `${excused} of ${count} commands were sent too late to be checked`);
   cluster.disconnect();
 }
 

@@ -27,7 +27,7 @@ Lateness.seen = 0
 
 addr, key = ARGV
 redis = Redis.new(cluster: ["redis://#{addr}"])
-count = 0
+count = pipelines = excused = 0
 stop = Time.now + 10
 while Time.now < stop
   Lateness.seen = 0
@@ -35,4 +35,7 @@ while Time.now < stop
   count = (counts.first - 1).clamp(count, count + (100 * Lateness.seen))
   abort "after #{count} came #{counts}" unless counts == (count + 1..count + 100).to_a
   count += 100
+  pipelines += 1
+  excused += 1 if Lateness.seen.positive?
 end
+abort "#{excused} of #{pipelines} pipelines were sent too late to be checked" if excused * 2 >= pipelines

@@ -6,4 +6,4 @@
 
 **Cause.** The test was wrong. The race detector makes a `sync.Pool` drop a quarter of what it is given. Each new editor takes a few allocations, so the mean could reach 1.
 
-**Fix.** It counts the runs that allocate, and allows half. An allocation on the path itself is in every run. It then passed 500 times of 500.
+**Fix.** It counts the runs that allocate, and allows half. An allocation on the path itself is in every run. It then passed 500 times of 500. It has since been [made strict again](tests-that-were-eased.md).

@@ -4,7 +4,7 @@
 
 | What a test assumed | Fix |
 |---|---|
-| No failover comes unasked. At one, a direct client rightly gets `UNAVAILABLE` or `UNKNOWN`. go-redis also takes a closed connection for healthy if an `SMIGRATED` is unread on it. | A gateway, or `testcluster.PatientFlag` where no node is made to fail. |
+| No failover comes unasked. At one, a direct client rightly gets `UNAVAILABLE` or `UNKNOWN`. go-redis also takes a closed connection for healthy if an `SMIGRATED` is unread on it. | A gateway. A longer failure timeout was [taken back](tests-that-were-eased.md). |
 | Three writes fit into the expiry of 200,000 keys. That took only 3 to 5 writes' time, and 0 to 4 with slow syncs. | Longer keys, since the bytes of expiries are limited for each sync. 17 to 27 writes fit, and the test wants 8. With no limit on bytes or turns, none fits. |
 | A history within its budget means that no trim is coming. The journal may hold enough for another. | A restart with a large budget. |
 | An import keeps up with a load that no disk slows. With slow syncs it fell ever further behind. | None. Resting the load was tried and taken back, since it hid [a bug of the import](import-fell-behind-on-slow-disks.md). |

@@ -306,23 +306,6 @@ var hotRequests = [][]string{
 	{"MGET", "{a}1", "{a}2"},
 }
 
-func TestHotPathsDoNotAllocate(t *testing.T) {
-	n := newNode(t)
-	for _, request := range hotRequests {
-		// Under the race detector a sync.Pool drops a quarter of what it is given, which can lift a mean to 1.
-		const runs = 200
-		run, allocating := n.runner(request...), 0
-		for range runs {
-			if testing.AllocsPerRun(1, run) > 0 {
-				allocating++
-			}
-		}
-		if allocating > runs/2 {
-			t.Errorf("%s allocates in %d runs of %d", request[0], allocating, runs)
-		}
-	}
-}
-
 func BenchmarkCommand(b *testing.B) {
 	n := newNode(b)
 	for _, request := range hotRequests {

@@ -120,6 +120,30 @@ func TestWritesBehindALongScriptRunOnceThroughAFault(t *testing.T) {
 	}
 }
 
+// Only here is it known for how long a script has run, which P8 leaves out of the timeout.
+func TestALongScriptIsAnsweredWithinATimeoutOfItsOwnTime(t *testing.T) {
+	const takes, at = 3 * time.Second, time.Second
+	for name, test := range map[string]struct {
+		fault func(*world)
+		ran   time.Duration // after that, as far as the gateway can tell
+		want  string
+	}{
+		"no fault": {func(*world) {}, takes - at, ":1"},
+		"reset":    {func(w *world) { resetLinks(w.active("a").Process()) }, takes - at, ":1"},
+		"kill":     {func(w *world) { w.active("a").Process().Kill() }, 0, ":1"}, // its second run is quick
+		"pause":    {func(w *world) { w.active("a").Process().Pause() }, 0, ":1"},
+		"outage":   {func(w *world) { w.Cut(w.front, w.active("a")) }, 0, "-UNKNOWN…"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, gateway.Config{})
+			c := w.dial().runLongScript(takes)
+			w.pass(at)
+			test.fault(w)
+			w.takesAtMost(test.ran+gateway.DefaultTimeout, func() { c.expect(test.want) })
+		})
+	}
+}
+
 func resetLinks(p *simhost.Process) { p.ResetConnections(1) }
 
 // failDuringALongScript checks every write against its reply, and counts those that are in doubt.

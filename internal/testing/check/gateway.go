@@ -113,7 +113,7 @@ func (k *checker) followsDoubt(c *call) bool {
 
 // backlog is a connection's calls that have been waiting for each other.
 type backlog struct {
-	Opened       int64 // when the connection's first call was sent
+	Open         int64 // when the connection's last call to get a reply was sent, or else its first
 	Began, Ended int64 // when the first of these was sent, and the last answered
 	Popped       int64 // when the last blocking pop was answered
 	Blocked      int64 // for how long they have asked to wait, in all
@@ -127,11 +127,14 @@ func (k *checker) noteTurn(c *call) {
 	}
 	b := k.gateways.backlogs[c.conn]
 	if b.Ended < c.Sent {
-		b.Opened, b.Began, b.Blocked, b.Stuck = cmp.Or(b.Opened, c.Sent), c.Sent, 0, false
+		b.Open, b.Began, b.Blocked, b.Stuck = cmp.Or(b.Open, c.Sent), c.Sent, 0, false
 	}
 	b.Blocked += blocksFor(c)
 	c.Turn = b
 	b.Ended, b.Stuck = c.Got, b.Stuck || c.Broken != "" && blocksFor(c) > 0
+	if c.Broken == "" {
+		b.Open = c.Sent
+	}
 	if blocksFor(c) > 0 {
 		b.Popped = c.Got
 	}
@@ -158,7 +161,7 @@ func (k *checker) checkRelayed(c *call) {
 	case c.Broken != "":
 		// Only its client may give up on a pop that is owed, and with it on the calls behind.
 		waited := (owed || before.Stuck) && strings.HasSuffix(c.Broken, os.ErrDeadlineExceeded.Error())
-		if !c.Idle && !waited && wellSince(before.Opened-noticeTime) {
+		if !c.Idle && !waited && wellSince(before.Open-noticeTime) {
 			k.violate(RuleAnswered, "a gateway that had no fault dropped a connection, or left it unanswered").by(c)
 		}
 	case calm && code != "":

@@ -100,6 +100,9 @@ func TestGatewayRules(t *testing.T) {
 		"an error that clients retry":      {[]check.Event{relayed("x", 100, 10, "GET n", check.Error{Text: "TRYAGAIN later"})}, check.RuleReply},
 		"a connection is dropped":          {[]check.Event{dropped}, check.RuleAnswered},
 		"it is dropped by a gateway's end": {[]check.Event{calm, killed, dropped}, ""},
+		"it is dropped after it outlived a fault": {[]check.Event{
+			killed, incr, relayed("x", 1000, 10, "GET n", "1"), with(dropped, func(e *check.Event) { e.Sent, e.Got = 2e9, 2e9 }),
+		}, check.RuleAnswered},
 
 		"a pop outlasts an outage":  {[]check.Event{outage, push, latePop}, ""},
 		"it is late with no fault":  {[]check.Event{push, latePop}, check.RulePrompt},

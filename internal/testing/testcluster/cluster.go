@@ -29,10 +29,6 @@ import (
 // patience bounds each wait whose context has no deadline.
 const patience = 2 * time.Minute
 
-// PatientFlag has nodes wait out a stall of the test's machine, where by default they rightly fail over. It is for
-// tests that count on no role change but their own. Those of faults and stalls keep the default.
-const PatientFlag = "--failure-timeout=2s"
-
 // Options describe a cluster. The zero value is four nodes with 1,024 partitions.
 type Options struct {
 	Nodes, Partitions, Copies, MinCopies int
