@@ -109,13 +109,14 @@ func TestCommandsWaitOnlyForTheKeysThatAreLent(t *testing.T) {
 	w.dial().says("SET "+w.beside("other")+" 1", "+OK")
 	w.lend(incrBoth("a", w.far))
 	script := "EVAL return~redis.call('get',ARGV[1]) 1 " + w.beside("other") + " " + w.far // which does not declare it
-	waiting := []*conn{w.dial().blocks("INCR " + w.far), w.atLender().blocks(script)}
+	waiting := []*conn{w.dial().blocks("INCR " + w.far), w.atLender().blocks(script), w.atLender().blocks("DBSIZE")}
 	w.takesAtMost(100*ms, func() {
 		w.dial().says("INCR "+w.beside("other"), ":2")
-		w.atLender().says("INCR "+w.beside("other"), ":3", "DBSIZE", ":1")
+		w.atLender().says("INCR "+w.beside("other"), ":3")
 	})
 	w.c.expect("*[:1 :1]")
 	waiting[0].expect(":2")
+	waiting[2].expect(":2")
 	if seen := waiting[1].next().Text; seen != "1" && seen != "2" {
 		t.Errorf("the script read %q", seen)
 	}
