@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"net/http"
@@ -179,7 +180,19 @@ func TestADatabaseThatARecoveryGaveUpIsAGapInItsArchive(t *testing.T) {
 }
 
 func TestAnArchiveFindsThatAnOlderObjectIsGone(t *testing.T) {
-	for _, kind := range []string{"/snapshots/*/*/*/partition-*", "/records/*/*/*", "/marks/*/*/997-*"} {
+	spoilOlderObjects(t, os.Remove, "/snapshots/*/*/*/partition-*", "/records/*/*/*", "/marks/*/*/997-*")
+}
+
+func TestAnArchiveFindsThatAnOlderObjectIsDamaged(t *testing.T) {
+	spoilOlderObjects(t, func(path string) error {
+		content := succeeds(os.ReadFile(path))(t)
+		content[len(content)/2]++
+		return os.WriteFile(path, content, 0o600)
+	}, "/snapshots/*/*/*/partition-*", "/records/*/*/*")
+}
+
+func spoilOlderObjects(t *testing.T, spoil func(path string) error, kinds ...string) {
+	for _, kind := range kinds {
 		d, dest := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1}), t.TempDir()
 		a := d.archive(dest)
 		for range 2 {
@@ -190,13 +203,39 @@ func TestAnArchiveFindsThatAnOlderObjectIsGone(t *testing.T) {
 		a.kill()
 		paths := succeeds(filepath.Glob(dest + kind))(t)
 		oldest := paths[len(paths)-1]
-		d.must(os.Remove(oldest))
+		d.must(spoil(oldest))
 		a = d.archive(dest)
 		a.await(filepath.Base(oldest))
 		d.awaitMark()
 		a.kill()
 		d.wantRestored(d.saved, dest)
 	}
+}
+
+func TestAnArchiveStoresMoreThanItsHistoryWhileItsFirstSnapshotsAreHeldUp(t *testing.T) {
+	b := buckettest.Start(t)
+	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1, Flags: shortHistory})
+	begun, begin := context.WithCancel(d.ctx)
+	held, release := context.WithCancel(d.ctx)
+	defer release()
+	b.Handle(func(r *buckettest.Request) {
+		if r.Method == http.MethodPut && strings.Contains(r.Name, "partition-") {
+			begin()
+			<-held.Done()
+		}
+		r.Serve()
+	})
+	a := d.archive(inBucket)
+	<-begun.Done()
+	for range 5 {
+		d.set("{busy}", 1, 8, 1<<20)
+		d.awaitLag(d.status().Consumers[0].Name, 0)
+	}
+	release()
+	if d.awaitMark(); strings.Contains(a.said(), "has a gap") {
+		t.Error("it had a gap")
+	}
+	d.wantRestored(d.saved, inBucket)
 }
 
 func TestAnArchiveOnAFullStorePrunesItself(t *testing.T) {

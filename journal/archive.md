@@ -179,7 +179,7 @@ These runs are of 5f306534, by [the command in the manual](../docs/performance.m
 The age meets its target, though 5 s hold only about five marks. Backups and restores miss theirs. The p99 and the rate flat out are from two clusters and short loads, so the turns above say more of those.
 
 In turns on one cluster, at 323,000 to 356,000 a second, the slowest request at a kill took 42, 35 and 52 ms with the archive, and 28, 30 and 46 without. So all six pairs miss 1.1, at 1.13 to 1.51. In each the archive's turn came second.
-Earlier runs of `--turns kill` had passed their time limit. Here a pair of turns took 12 s, and nothing hung. But no node was killed twice, so that is not explained.
+Earlier runs of `--turns kill` had passed their time limit. Here a pair of turns took 12 s, and nothing hung. But no node was killed twice here, and one that keeps failing is kept out. Five kills of one node took 0.4, 2.5, 8.5, 30 and 30 s to settle, with an archiver or without, and a new archiver had its mark within 1.1 s each time. That wait is the likely cause.
 
 ## Known limits
 

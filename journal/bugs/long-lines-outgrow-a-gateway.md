@@ -22,6 +22,9 @@ A second attempt made each client cheaper. These are the gateway's peaks in MiB,
 
 None was kept, since each still grows with the names. The last would pass the known case, but changes the documented rule for `encoding`, which consumers may rely on.
 
+A third attempt had members share equal values, by their digests. With 32 names on one value of 15 MiB, the peak fell from 551 to 168 MiB. With a value for each name it was 553, against 541, so that was not kept either.
+A bound needs a member to wait for room before it reads a batch, and to drop the batches of clients that keep it waiting. That has not been built. `e2e/known/consumers/each_client_holds_a_large_change.py` is expected to fail.
+
 **Test.** `TestAMemberKeepsNoRoomForALongLine`. `TestPartsMakeTheSameLine`.
 
 **Cost.** A line of over 256 KiB is formatted twice. Each member still holds the change itself, outside `--buffer-limit`.

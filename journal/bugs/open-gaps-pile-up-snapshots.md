@@ -12,4 +12,4 @@
 
 **Cost.** If an archiver stops between a manifest and its mark, and a gap follows, the sets from there on stay as long as the moments before them.
 
-**A test that failed on loaded cores.** `TestAShortHistoryNeitherStarvesNorFillsAnArchive` wrote bursts of 8 MiB, however slow the archiver was. Beside eight busy loops on four cores, that passed its history of 16 MiB between two marks, which is a real gap, and it failed in 2 of 2 runs. It now waits for the archive after each burst, and allows no gap but its own three. It passed 2 of 2 under that load.
+**A test that failed on loaded cores.** `TestAShortHistoryNeitherStarvesNorFillsAnArchive` wrote bursts of 8 MiB, however slow the archiver was. Beside eight busy loops on four cores, that passed its history of 16 MiB between two marks, which is a real gap, and it failed in 2 of 2 runs. It now waits for the archive after each burst, and allows no gap but its own three. It passed 2 of 2 under that load. A second reader (a model) showed that it then missed an archiver which stores no records during its first snapshots. `TestAnArchiveStoresMoreThanItsHistoryWhileItsFirstSnapshotsAreHeldUp` catches that, at any speed.

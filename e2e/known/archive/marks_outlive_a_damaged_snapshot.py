@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Something overwrites one of an archive's snapshots. Until the next set, marks are reported that cannot be restored."""
+"""Something overwrites one of an archive's snapshots. Until an audit reads it, marks are reported that cannot be restored."""
 
 import archives
 

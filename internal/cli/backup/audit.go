@@ -2,25 +2,31 @@ package backup
 
 import (
 	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cli/objects"
+	"example.com/baton/internal/storage/blockfile"
 )
 
 // An audit looks now and then for all that the newest mark needs. A bucket's rule on age, say, may have deleted an older
-// object, and no later mark of that set could then be restored.
+// object, or a disk may have damaged it, and no later mark of that set could then be restored.
 type audit struct {
 	store objects.Store
 	known map[markName]needs // so that each mark is read once
 	loss  atomic.Pointer[lostSet]
+	next  int // the object whose bytes are read next
 }
 
 // needs is what a mark adds to those of the one before.
 type needs struct {
 	previous markName
-	bundles  []string
+	bundles  []bundle
 }
 
 type lostSet struct {
@@ -54,7 +60,11 @@ func (u *audit) checkNewest(ctx context.Context) error {
 }
 
 func (u *audit) check(ctx context.Context, last *link) error {
-	if err := checkSet(ctx, u.store, last.Snapshots); err != nil {
+	set, err := readManifest(ctx, u.store, last.Snapshots)
+	if err == nil {
+		err = checkListed(ctx, u.store, set.Prefix, set.objects())
+	}
+	if err != nil {
 		return err
 	}
 	for n := range u.known {
@@ -62,21 +72,60 @@ func (u *audit) check(ctx context.Context, last *link) error {
 			delete(u.known, n)
 		}
 	}
-	var marks, bundles []string
+	var marks []string
+	var bundles []bundle
 	for n := last.Name; n.Number >= last.From; n = u.known[n].previous {
 		if _, read := u.known[n]; !read {
 			l, err := readLink(ctx, u.store, n)
 			if err != nil {
 				return err
 			}
-			u.known[n] = needs{l.Previous, namesOf(l.Stretch.Bundles)}
+			u.known[n] = needs{l.Previous, l.Stretch.Bundles}
 		}
 		marks, bundles = append(marks, n.String()), append(bundles, u.known[n].bundles...)
 	}
 	if err := u.checkFrom(ctx, marksFolder, last.From, marks); err != nil {
 		return err
 	}
-	return u.checkFrom(ctx, recordsFolder, last.From, bundles)
+	if err := u.checkFrom(ctx, recordsFolder, last.From, namesOf(bundles)); err != nil {
+		return err
+	}
+	for _, p := range set.partitions() {
+		if f := set.file(p); set.has(p) {
+			bundles = append(bundles, bundle{set.fileName(p), f.Bytes, f.SHA256})
+		}
+	}
+	slices.Reverse(bundles) // so that new ones come last
+	return u.checkSomeDigests(ctx, bundles)
+}
+
+// auditBytes is about how much is read in each round, since a bucket charges for that.
+const auditBytes = 64 << 20
+
+// checkSomeDigests goes on where the last round stopped.
+func (u *audit) checkSomeDigests(ctx context.Context, all []bundle) error {
+	for left, bytes := len(all), int64(0); left > 0 && bytes < auditBytes; left-- {
+		u.next %= len(all)
+		b := all[u.next]
+		u.next, bytes = u.next+1, bytes+max(b.Bytes, markWeight/16)
+		if err := b.checkDigest(ctx, u.store); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b bundle) checkDigest(ctx context.Context, store objects.Store) error {
+	object, err := store.Get(ctx, b.Name)
+	if err != nil {
+		return err
+	}
+	defer object.Close()
+	digest := sha256.New()
+	if _, err = io.Copy(digest, object); err == nil && [sha256.Size]byte(digest.Sum(nil)) != b.SHA256 {
+		err = fmt.Errorf("%s: %w", store.Path(b.Name), blockfile.ErrCorrupt)
+	}
+	return err
 }
 
 // checkFrom asks for each name that a folder does not list from some number on.
