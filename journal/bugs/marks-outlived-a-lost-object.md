@@ -6,7 +6,7 @@
 
 **Cause.** An archiver checked only what each new mark added.
 
-**Fix.** It also looks for all that the newest mark needs: at its start, and then every ten minutes or quarter of `--keep`. Anything missing is a gap. Marks until then are still reported, and changed bytes in a snapshot or bundle still take `--verify` to find.
+**Fix.** It also looks for all that the newest mark needs: at its start, and then every ten minutes or quarter of `--keep`. Anything missing is a gap. Marks until then are still reported.
 
 **Test.** `TestAnArchiveFindsThatAnOlderObjectIsGone`.
 

@@ -249,7 +249,7 @@ func (t *transaction) send(b *borrowing, message []byte) {
 	a, task := t.attempt, t.Task
 	a.awaited++
 	b.sentIn = t.Env.Map().Entries[b.partition].Epoch
-	t.office.call(b.partition, message, func(status once.Status, answer []byte) {
+	t.callAsUser(b, message, func(status once.Status, answer []byte) {
 		if isHandBack(status, answer) {
 			b.backFor = string(answer)
 		} else if status != once.Done || !b.decode(bytes.Clone(answer)) {

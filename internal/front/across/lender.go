@@ -46,6 +46,10 @@ func (o *Office) Serve(p record.PartitionID, message []byte, answer Answerer) {
 		return
 	}
 	f := &record.Fields{Rest: message[1:]}
+	if kind(message[0]) == asUser {
+		o.serveAsUser(p, f, answer)
+		return
+	}
 	if kind(message[0]) == confirm {
 		o.confirm(lookName{f.Attempt(), p}, answer)
 		return

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/once"
@@ -29,6 +30,7 @@ type plan struct {
 
 // share is one partition's part of a plan.
 type share struct {
+	rights    auth.Rights // that its commands may use
 	partition record.PartitionID
 	claim
 	steps []int // the places in the plan of those that it tries
@@ -71,7 +73,7 @@ func (p *plan) divide(req *Request, partitionOf func(slot int) record.PartitionI
 				}
 				owners[string(key)], s.keys = s, append(s.keys, key)
 			}
-			s.class = max(s.class, exec.ClassOf(st.Spec))
+			s.class, s.rights = max(s.class, exec.ClassOf(st.Spec)), s.rights|rightsFor(st)
 		}
 		if isMove(st.Spec) && spans(st, owners) { // which in one partition adds nothing
 			owners[string(st.Args[2])].class = admit.Grow

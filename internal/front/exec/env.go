@@ -16,6 +16,7 @@ import (
 
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/platform/host"
@@ -82,6 +83,7 @@ type Env struct {
 	// Commands is the node as commands see it.
 	Commands command.Server
 	Audience Audience
+	Users    func() auth.Users
 	// Jammed reports whether too much mail is waiting for the partition of a slot. It takes no lock.
 	Jammed func(home int) bool
 

@@ -29,8 +29,9 @@ type account struct {
 	links     []*link
 	listener  *listener // nil until a client subscribes
 	trouble   error     // what last went wrong with one of them
-	// lesserGrants has those of the actives if each grants the user less than the gateway does, and is otherwise nil.
-	lesserGrants []auth.Grant
+	// lesserGrants has the known ones of the actives if each grants the user less than the gateway does, and is otherwise nil.
+	lesserGrants  []auth.Grant
+	grantsPending bool // some are not known
 
 	clusterID    string // whose map it has
 	version      uint64

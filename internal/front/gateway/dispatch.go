@@ -98,7 +98,7 @@ func (c *client) mustWait(st *step) bool {
 	switch {
 	case c.watching > 0 && spec.Name != "watch": // a read of another partition could pass it, and miss a change that the watch misses too
 		return c.waitFor(c.firstWatch())
-	case spec.Scope != command.Keyed && c.compiles(st):
+	case c.awaitsGrants(st) && c.waitsInTime(), spec.Scope != command.Keyed && c.compiles(st):
 		return true
 	case c.multi.Open() && spec.Scope != command.Session:
 		return false

@@ -74,11 +74,13 @@ func (l *link) setGrant(grant *auth.Grant) {
 // reviewGrants sets lesserGrants. One node with other users must not stop the partitions of the rest.
 func (a *account) reviewGrants() {
 	own, wasShutOut := a.cfg.Users().GrantOf(a.user), a.shutOut()
-	a.lesserGrants = nil
+	a.lesserGrants, a.grantsPending = nil, false
 	for _, l := range a.links {
 		switch {
 		case a.queues != nil && l.partitions == 0, a.queues == nil && l.grant == nil && l.trouble != nil:
-		case l.grant == nil || l.grant.Covers(own):
+		case l.grant == nil:
+			a.grantsPending = true
+		case l.grant.Covers(own):
 			a.lesserGrants = nil
 			return
 		default:
@@ -93,16 +95,36 @@ func (a *account) reviewGrants() {
 const errShutOut = "NOPERM The nodes refuse this login, or grant its user nothing that the gateway does"
 
 func (a *account) shutOut() bool {
-	return a.lesserGrants != nil && !slices.ContainsFunc(a.lesserGrants, func(g auth.Grant) bool { return g.Rights != 0 })
+	return a.lesserGrants != nil && !a.grantsPending && !slices.ContainsFunc(a.lesserGrants, func(g auth.Grant) bool { return g.Rights != 0 })
 }
 
 // nodesRefusal returns the error for a command that every node would refuse, or "".
-func (c *client) nodesRefusal(st *step) (why string) {
-	if c.account == nil || c.account.lesserGrants == nil || st.spec.Rights == 0 {
+func (c *client) nodesRefusal(st *step) string {
+	switch why := c.knownRefusal(st); {
+	case why == "" || c.account.hasUntellingNode():
 		return ""
-	}
-	if c.account.shutOut() {
+	case c.account.grantsPending: // and the command has waited in vain
+		return errUnavailable
+	case c.account.shutOut():
 		return errShutOut
+	default:
+		return why
+	}
+}
+
+// awaitsGrants reports whether all the nodes that have answered would refuse a command, and others have yet to.
+func (c *client) awaitsGrants(st *step) bool {
+	return c.account.grantsPending && c.knownRefusal(st) != "" && !c.account.hasUntellingNode()
+}
+
+// hasUntellingNode reports whether an active has given its map and no grant, as those of v0.4.0 do.
+func (a *account) hasUntellingNode() bool {
+	return slices.ContainsFunc(a.links, func(l *link) bool { return l.partitions > 0 && l.version != 0 && l.grant == nil })
+}
+
+func (c *client) knownRefusal(st *step) (why string) {
+	if c.account == nil || st.spec.Rights == 0 {
+		return ""
 	}
 	for _, grant := range c.account.lesserGrants {
 		if why = c.state.RefusalUnder(grant, st.spec, st.args); why == "" {

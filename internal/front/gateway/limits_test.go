@@ -12,7 +12,6 @@ import (
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/node"
-	"example.com/baton/internal/testing/known"
 	"example.com/baton/internal/testing/simhost"
 )
 
@@ -113,11 +112,26 @@ func TestACommandThatEveryNodeWouldRefuseIsRefusedWhole(t *testing.T) {
 	w.dial().says("AUTH shop pw", "+OK", "SCRIPT FLUSH", "-NOPERM…")
 }
 
-func TestKnownIssueAUsersFirstCommandStartsBeforeTheNodesGrantsAreKnown(t *testing.T) {
+func TestAUsersFirstCommandWaitsForTheNodesGrants(t *testing.T) {
 	w, reloadNodes := newSplitWorld(t, "shop all pw")
 	reloadNodes(narrowShop)
-	reply := w.dial().says("AUTH shop pw", "+OK").send("DEL cart:1" + strings.Repeat(" seat:1", 1<<14)).next() // too many for a transaction
-	known.Issue(t, !strings.HasPrefix(reply.Text, "NOPERM"), "it got %s", reply)
+	tooManyForATransaction := "DEL cart:1" + strings.Repeat(" seat:1", 1<<14)
+	w.dial().says("AUTH shop pw", "+OK", tooManyForATransaction, "-NOPERM…")
+}
+
+func TestALenderAppliesItsOwnUsers(t *testing.T) {
+	for line, read := range map[string]string{"shop data pw prefix=other:": "-NOPERM…", "shop data pw databases=1": "-NOPERM…", "shop read pw": "*[…", "": "-NOPERM…"} {
+		t.Run(line, func(t *testing.T) {
+			w := newWorldOf(t, "root all toor\nshop data pw")
+			w.reloadOne(w.machines[1], "root all toor\n"+line, func() {})
+			there, home := w.keyAt(w.machines[1], "k"), w.keyAt(w.machines[0], "k")
+			root, both := w.dial().says("AUTH root toor", "+OK", "SET "+there+" kept", "+OK"), home+" "+there
+			c := w.dial().says("AUTH shop pw", "+OK", "MSET "+home+" 1 "+w.keyAt(w.machines[2], "k")+" 1", "+OK")
+			c.says("MSETNX "+home+" 2 "+there+" 2", "-NOPERM…", "EVAL return(redis.call('DEL',KEYS[2])) 2 "+both, "-…")
+			c.says("EVAL_RO return({redis.call('GET',KEYS[2])}) 2 "+both, read)
+			root.says("MGET "+both, `*[$"1" $"kept"]`)
+		})
+	}
 }
 
 func TestAUserWhomTheNodesGrantNothingIsToldSo(t *testing.T) {

@@ -90,7 +90,7 @@ type worker struct {
 // NewServer returns a server with no connections.
 func NewServer(n exec.Node, cfg Config) *Server {
 	s := &Server{cfg: cfg, hub: hub.New(cfg.Host, n.Keeper)}
-	s.Env = &exec.Env{Node: n, Host: cfg.Host, Log: cfg.Log, Commands: s, Audience: s.hub}
+	s.Env = &exec.Env{Node: n, Host: cfg.Host, Log: cfg.Log, Commands: s, Audience: s.hub, Users: s.users}
 	s.inside = inside.New(s.Env, cfg.Addr, s.users, cfg.Workers)
 	s.Jammed = s.inside.Jammed
 	s.Allowance = allowance.New(cmp.Or(cfg.AllowanceBytes, allowance.MaxBytes))
