@@ -235,12 +235,20 @@ func (x *Executor) LookAtKeys(t *partition.Txn, c *partition.Copy, slot, keys in
 // WatchKeys starts to watch keys that belong together, if the verdict is Go. Its reply needs no gate: if the epoch ends, the
 // watches count as changed.
 func (x *Executor) WatchKeys(c *partition.Copy, slot int, keys [][]byte) (watches []partition.Watch, v partition.Verdict) {
+	const mostRecords = 4 // of expiries, since the worker waits. Any that are left count as changes.
 	t := &x.Worker.Txn
-	if v = x.LookAtKeys(t, c, slot, len(keys)); v.Outcome == partition.Go {
-		for _, key := range keys {
-			watches = append(watches, t.Watch(key))
+	for records := 0; ; records++ {
+		if v = x.LookAtKeys(t, c, slot, len(keys)); v.Outcome != partition.Go {
+			return nil, v
 		}
-		_ = t.Commit(false, new(partition.Gate))
+		if records == mostRecords || !t.ExpireBeforeWatch(keys) {
+			break
+		}
+		_ = t.Commit(false, new(partition.Gate)) // if it fails, they are still due
 	}
+	for _, key := range keys {
+		watches = append(watches, t.Watch(key))
+	}
+	t.Abort(false)
 	return watches, v
 }

@@ -54,7 +54,7 @@ type Job struct {
 	Mails    bool                // its messages go into its own record, and not into its reply
 	Failure  string              // the error that is its reply, if that is known without running it
 	Watched  bool
-	Watches  []partition.Watch // until they have been checked
+	Watches  []partition.Watch // checked before each run
 	Part     Part
 	Declared map[string]bool // if it is not nil, the keys that its scripts may use, whatever their slots
 	starts   []int           // see Runner; nil unless they are wanted
@@ -97,10 +97,9 @@ func (j *Job) clone() *Job {
 	clone := &Job{
 		Steps: slices.Clone(j.Steps), Slot: j.Slot, Exec: j.Exec, Access: j.Access, Tagged: j.Tagged, Numbered: j.Numbered,
 		Unlogged: j.Unlogged, Owed: j.Owed, Stamp: j.Stamp, Mails: j.Mails, Watched: j.Watched, dueKeys: j.dueKeys,
-		Part: j.Part, Declared: j.Declared, MaxReply: j.MaxReply,
+		Part: j.Part, Declared: j.Declared, MaxReply: j.MaxReply, Watches: slices.Clone(j.Watches),
 	}
 	if j.Tagged {
-		clone.Watches = slices.Clone(j.Watches)
 		for i := range clone.Steps {
 			clone.Steps[i].Args = OwnArgs(clone.Steps[i].Args)
 		}

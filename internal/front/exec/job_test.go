@@ -132,3 +132,9 @@ func TestALongStringIsTimedThoughItIsNotSampled(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobTakesItsWatchesToAnotherThread(t *testing.T) {
+	if j := (&Job{Watches: make([]partition.Watch, 2)}).clone(); len(j.Watches) != 2 {
+		t.Errorf("a second run would check %d of 2 watches", len(j.Watches))
+	}
+}

@@ -129,10 +129,6 @@ func (s *session) executeKeyless(j *exec.Job) (done bool) {
 
 // Retry runs a job again that was undone on another thread. So a planned move is to a long command as to any other.
 func (s *session) Retry(j *exec.Job) (done bool) {
-	if j.Watched { // its watches have been closed
-		s.Out.NullArray()
-		return true
-	}
 	s.pipeline.takeBack(j.Writes())
 	if s.Op.Pop != nil {
 		return s.popOrWait(j)

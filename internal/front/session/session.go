@@ -235,7 +235,7 @@ func (s *session) hasRoom() bool {
 // process runs requests until one has to wait. It reports whether no whole request is left.
 func (s *session) process(now host.Instant) (drained bool) {
 	s.SetTime(now)
-	for n := 0; !s.Closing() && s.Resume() && s.hasRoom(); n++ {
+	for n := 0; !s.Closing() && s.resume() && s.hasRoom(); n++ {
 		if len(s.Socket.Input()) > 0 && s.turnIsOver(n) {
 			s.Task.Post()
 			return false
@@ -356,6 +356,7 @@ func (s *session) cleanUp() {
 	s.follow(following{})
 	s.ear.Close()
 	s.multi.reset()
+	s.multi.endRunning()
 	s.closeRelays()
 	s.unblock()
 	s.forgetGateway()

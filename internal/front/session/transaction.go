@@ -17,6 +17,23 @@ type transaction struct {
 	multi.Builder[*watch]
 	steps []exec.Step
 	bytes int // of the steps
+	// running are the watches of an EXEC that has gone to another thread. It may be undone there, and run again.
+	running []*watch
+}
+
+// resume is Resume, and ends the watches that the operation has kept.
+func (s *session) resume() (ended bool) {
+	if ended = s.Resume(); ended && s.multi.running != nil {
+		s.multi.endRunning()
+	}
+	return ended
+}
+
+func (t *transaction) endRunning() {
+	for _, w := range t.running {
+		w.Release()
+	}
+	t.running = nil
 }
 
 func (t *transaction) reset() {
@@ -146,6 +163,8 @@ func (s *session) exec([][]byte) bool {
 		s.FailJob(why)
 	case !s.runTransaction():
 		return false
+	case s.Busy:
+		t.running = t.TakeWatches()
 	}
 	t.reset()
 	return true

@@ -16,15 +16,21 @@ type Watch struct {
 	since record.Index
 }
 
-// Watch starts to watch a key. The partition must be locked by t.
+// ExpireBeforeWatch expires those of the keys that are due, as many as fit in a record, and reports whether any was.
+func (t *Txn) ExpireBeforeWatch(keys [][]byte) bool {
+	for _, key := range keys {
+		if t.Tx.Held[string(key)] == 0 {
+			t.Tx.Get(key)
+		}
+	}
+	t.Tx.KeepOnlyExpiries()
+	_, count := t.Tx.Changes()
+	return count > 0
+}
+
+// Watch starts to watch a key from the end of the log, so t's own record counts too. The partition must be locked by t.
 func (t *Txn) Watch(key []byte) Watch {
 	l, w := t.lead, Watch{copy: t.copy, lead: t.lead, key: string(key), since: t.copy.log.Last.Index}
-	if t.Tx.Held[w.key] == 0 {
-		t.Tx.Get(key) // a key that is already due expires now, and not as a change to the watch
-	}
-	if _, count := t.Tx.Changes(); count > 0 {
-		w.since++
-	}
 	if l.watches == nil {
 		l.watches = map[string]*watch{}
 	}
@@ -37,17 +43,16 @@ func (t *Txn) Watch(key []byte) Watch {
 
 // Unchanged reports whether no watched key has changed or is due. The partition must be locked by t.
 func (t *Txn) Unchanged(watches []Watch) bool {
-	if len(watches) == 0 {
-		return true
-	}
 	for _, w := range watches {
 		if w.lead != t.lead || t.lead.watches[w.key].changed > w.since {
 			return false
 		}
 		t.Tx.Get([]byte(w.key))
+		if _, expired := t.Tx.Changes(); expired > 0 { // those of all the keys might not fit in a record
+			return false
+		}
 	}
-	_, expired := t.Tx.Changes()
-	return expired == 0
+	return true
 }
 
 // Since returns where the watch began.
