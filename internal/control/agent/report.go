@@ -34,7 +34,7 @@ func (a *Agent) report(now host.Instant) {
 		Opening: min(d.Opening, 1), Changing: d.Changing > 0,
 		Proposals: d.Proposals, Answers: d.Answers, Stalls: d.Stalls, Lacking: d.Lacking, Asking: d.Asking, Awaited: d.Awaited,
 		Full: a.Node.Full(), Starved: a.Node.Starved(), Ahead: a.ahead, Stamped: a.stamped(),
-		Loading: a.holdings.loading,
+		Loading: a.holdings.loading, StuckFills: d.StuckFills,
 	}
 	a.limitPermit(now)
 	if !r.Loading { // or the plan would find no room for the copies that it has not counted yet

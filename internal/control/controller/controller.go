@@ -43,6 +43,7 @@ type Report struct {
 	Proposals   []partmap.Proposal   `cbor:",omitempty"`
 	Answers     []partmap.Answer     `cbor:",omitempty"`
 	Stalls      []partmap.Stall      `cbor:",omitempty"`
+	StuckFills  []partmap.Stall      `cbor:",omitempty"` // all the fills that a partition waits for, if none advances
 	Asking      []record.PartitionID `cbor:",omitempty"`
 	Awaited     []partmap.Donor      `cbor:",omitempty"`
 	Lacking     []record.PartitionID `cbor:",omitempty"`
@@ -88,6 +89,7 @@ type Controller struct {
 	formerPlans []formerPlan // oldest first; an operator's change of the plan drops them
 
 	unsettled unsettled
+	stuck     map[record.PartitionID]stuckFills
 	fence     fence
 	dirty     bool
 	accusing  bool   // a report has made a new accusation since the last inquiry
@@ -101,7 +103,7 @@ type Controller struct {
 
 // New returns the controller of a term that has just begun.
 func New(cfg Config, now host.Instant) *Controller {
-	return &Controller{Config: cfg, began: now, since: now, nodes: map[partmap.NodeID]*nodeState{}}
+	return &Controller{Config: cfg, began: now, since: now, nodes: map[partmap.NodeID]*nodeState{}, stuck: map[record.PartitionID]stuckFills{}}
 }
 
 // Report takes a node's report, and says whether Decide has news.

@@ -9,6 +9,7 @@ import (
 type news struct {
 	proposal *partmap.Proposal
 	stalled  partmap.NodeID
+	stuck    []partmap.NodeID // whose fills do not advance
 	answers  []answer
 	lacking  []partmap.NodeID                    // nodes whose copies are still searching for older history
 	asking   []partmap.NodeID                    // those, and the ones that have stopped waiting but would ask a node that comes back
@@ -39,6 +40,10 @@ func (d *draft) gatherNews() map[record.PartitionID]*news {
 		}
 		for _, s := range r.Stalls {
 			about(s.Partition, s.Epoch).stalled = s.Node
+		}
+		for _, s := range r.StuckFills {
+			to := about(s.Partition, s.Epoch)
+			to.stuck = append(to.stuck, s.Node)
 		}
 		for _, a := range r.Answers {
 			to := about(a.Partition, a.Epoch)

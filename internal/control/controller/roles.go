@@ -13,6 +13,7 @@ import (
 // reconcile gives a new epoch to each partition whose roles should change.
 func (d *draft) reconcile() {
 	all := d.gatherNews()
+	d.forgetStuckFills()
 	if d.renewsEpochs() {
 		for p := range record.PartitionID(len(d.m.Entries)) {
 			all[p] = cmp.Or(all[p], &noNews)
@@ -43,7 +44,7 @@ func (d *draft) nextEntry(p record.PartitionID, e *partmap.Entry, n *news) (next
 	if q := n.proposal; q != nil && d.m.Live(e.Active) {
 		d.grant(&next, q)
 	}
-	fit := d.fitMembers(p, &next, n)
+	fit := d.remedyFills(p, &next, d.fitMembers(p, &next, n), n)
 	if !slices.Contains(fit, next.Active) && (len(fit) > 0 || !d.m.Live(next.Active)) {
 		candidates := fit
 		if len(fit) == 0 {
@@ -186,11 +187,12 @@ func (d *draft) planIsMet(p record.PartitionID, e *partmap.Entry, fit []partmap.
 // pending returns the copies to fill: the planned ones that are not members. It adds spares if those are too few to
 // bring the partition back to its least number of copies, or if a planned node has long been slow or cut off. A node that
 // is kept out or seems slow is filled if the partition is short, but is not counted on, since its disk may hang.
+// Nor is one whose fill is stuck.
 func (d *draft) pending(p record.PartitionID, e, next *partmap.Entry, fit int) (pending []partmap.NodeID) {
 	short := d.m.MinCopies - fit
 	letIn := func(id partmap.NodeID) bool { return d.now >= d.state(id).keptOut.until }
 	reliable := func(id partmap.NodeID) bool {
-		return letIn(id) && !d.state(id).seemsSlow && !d.longFlapping(d.state(id))
+		return letIn(id) && !d.state(id).seemsSlow && !d.longFlapping(d.state(id)) && !slices.Contains(d.stuck[p].nodes, id)
 	}
 	available := func(id partmap.NodeID) bool {
 		n := d.m.Node(id)

@@ -61,6 +61,7 @@ type Follower struct {
 	told           record.Index // the saved point that it was last sent in a message
 	requiredAt     host.Instant
 	pausesUntil    host.Instant // see outruns
+	supplied       Supplied     // the furthest that a fill has come
 }
 
 func (f *Follower) list() { f.outlet.ready.add(f.copy, f, &f.listed) }
@@ -166,6 +167,9 @@ func (f *Follower) synced(index record.Index, offered bool) {
 	goal := max(f.level, f.lead.branch.Index)
 	if !f.inSet && f.lead.proposal == nil && f.acked < goal && index >= goal {
 		c.askForTick()
+	}
+	if !f.inSet && index > f.acked {
+		f.noteAdvance()
 	}
 	f.acked = max(f.acked, index)
 	c.commit()

@@ -72,6 +72,7 @@ type lead struct {
 
 	stalledAt    record.Index // the saved point at the last Tick
 	stalledSince host.Instant
+	fillWait     fillWait
 }
 
 // Outlets returns this end of the link to a node. It is called with no lock held.

@@ -63,12 +63,14 @@ type Duties struct {
 	Changing  int                  // those of them that have only just begun
 	Listening int                  // followers that wait to hear from listeners
 	Reclaim   bool
+
+	StuckFills []partmap.Stall // see stuck.go
 }
 
 // standing counts the duties that last from one round to the next.
 func (d *Duties) standing() int {
 	return d.Parked + d.Opening + d.Listening + len(d.Proposals) + len(d.Answers) + len(d.Stalls) + len(d.Lacking) + len(d.Asking) +
-		len(d.Vettings) + len(d.Orphans)
+		len(d.Vettings) + len(d.Orphans) + len(d.StuckFills)
 }
 
 // Opening reports that an epoch has opened, or has missed its deadline.
@@ -261,6 +263,7 @@ func (c *Copy) tickLead(t *Tick, d *Duties) {
 	}
 	c.prepareRefill(t.Map)
 	c.findStall(t, d)
+	c.findStuckFills(t, d)
 	if c.lookAtKeys(); c.expiresWithin(t, 0) {
 		d.Expire = append(d.Expire, c)
 	}

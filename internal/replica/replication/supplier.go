@@ -121,7 +121,8 @@ func (u *supplier) sendSnapshot(source *partition.Copy, q *bulkRequest) error {
 			return err
 		}
 	}
-	for err == nil {
+	for blocks := 0; err == nil; blocks++ {
+		source.NoteSupplied(u.conn.Remote.Member.Node, partition.Supplied{Blocks: blocks})
 		var block []byte
 		u.turn.next(s.NextBytes())
 		class := u.class(q)
@@ -164,6 +165,7 @@ func (u *supplier) sendRecords(source *partition.Copy, q *bulkRequest) error {
 		if err := u.send(source, &s, class); err != nil {
 			return err
 		}
+		source.NoteSupplied(u.conn.Remote.Member.Node, partition.Supplied{Index: s.Last})
 		next = s.Last + 1
 		u.pin.MoveTo(next)
 	}

@@ -18,6 +18,8 @@ type Disk struct {
 	Latency, SyncLatency time.Duration
 	// RemoveLatency is how much longer a removal takes.
 	RemoveLatency time.Duration
+	// FolderSyncLatency is how much longer a sync of the folder takes.
+	FolderSyncLatency time.Duration
 	// Capacity is the size in bytes. Files cannot grow past it.
 	Capacity int64
 	// FailWrites is the number of coming writes that stop part way with EIO.

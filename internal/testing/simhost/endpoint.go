@@ -25,6 +25,7 @@ type endpoint struct {
 	held     bool          // the first segment met a cut
 	lostAt   time.Duration // when it first did, or 0
 	heardAt  time.Duration // when bytes last arrived
+	byteTime time.Duration // see Machine
 
 	end       error // what Read returns after the last byte
 	broken    bool  // Write fails
@@ -43,7 +44,7 @@ type segment struct {
 }
 
 func newEndpoint(p *Process, inbound *link, remote address) *endpoint {
-	e := &endpoint{process: p, inbound: inbound, remote: remote}
+	e := &endpoint{process: p, inbound: inbound, remote: remote, byteTime: inbound.from.ByteTime}
 	e.arrival.run = e.arrive
 	p.endpoints = append(p.endpoints, e)
 	return e
@@ -52,7 +53,7 @@ func newEndpoint(p *Process, inbound *link, remote address) *endpoint {
 // expect puts a segment on its way to e. Segments arrive in order whatever their own times.
 func (e *endpoint) expect(bytes int, end error) {
 	w := e.process.world
-	at := w.now + e.inbound.latency()
+	at := w.now + e.inbound.latency() + min(e.byteTime, e.inbound.from.ByteTime)*time.Duration(len(e.inbox)-e.arrived)
 	e.segments = append(e.segments, segment{at, bytes, end})
 	if len(e.segments) == 1 && !e.held {
 		w.schedule(&e.arrival, at)

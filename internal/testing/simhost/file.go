@@ -104,7 +104,7 @@ func (f folder) List() ([]string, error) {
 func (f folder) Sync() error {
 	d := f.disk
 	upTo := d.changes
-	return f.do("sync", ".", d.SyncLatency, func() error {
+	return f.do("sync", ".", d.SyncLatency+d.FolderSyncLatency, func() error {
 		if countDown(&d.FailSyncs) {
 			return syscall.EIO
 		}

@@ -16,6 +16,8 @@ var origin = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 type Machine struct {
 	// Port limits the machine's packets, unless it is nil.
 	Port *Port
+	// ByteTime is what it takes to send a byte, on each connection that is made while it is set.
+	ByteTime time.Duration
 
 	world   *World
 	name    string
