@@ -17,6 +17,7 @@ A flush is a write in each group's search. A sweep is placed among the versions 
 | `flush-passes-a-loan-of-new-keys` | 27 |
 
 It found [one more](count-passed-a-transaction.md). It cannot see a lifetime that begins at the loan instead of the commit, since both are within the call. Only scripted tests guard that.
+Its first form raised a false alarm when a sweep hid a hash whose fields were all due, and another field was set before they expired. It now follows each field.
 
 ## Doubt
 

@@ -62,12 +62,32 @@ func (g *precedence) boundByTime(versions []version, first, last int, s *census)
 // mayBeHidden reports whether a sweep may have taken the first of these versions as due. It logs no expiry, but nothing
 // may then keep the key alive.
 func mayBeHidden(versions []version) bool {
-	if v := versions[0]; v.deadline == 0 && 2*len(v.fields) < len(v.items) {
-		return false
+	v, later := versions[0], versions[1:] // the last is a gap
+	next := later[slices.IndexFunc(later, func(v version) bool { return !v.byExpiry || !v.exists() })]
+	if v.deadline != 0 && (next.unknown || !next.exists()) {
+		return true
 	}
-	later := versions[1:]
-	next := later[slices.IndexFunc(later, func(v version) bool { return !v.byExpiry || !v.exists() })] // the last is a gap
-	return next.unknown || !next.exists()
+	for field := range v.fields {
+		if renews(later, v.entry, field) {
+			return false
+		}
+	}
+	return 2*len(v.fields) == len(v.items)
+}
+
+// renews reports whether the next change to a hash's field is only to its deadline. Writes to other fields say nothing,
+// since they leave a due one for a later record.
+func renews(later []version, e entry, field string) bool {
+	at, _ := e.member(field)
+	for _, v := range later {
+		if i, has := v.member(field); v.unknown || !has || v.items[i+1] != e.items[at+1] {
+			break
+		}
+		if v.fields[field] != e.fields[field] {
+			return true
+		}
+	}
+	return false
 }
 
 // checkTallies needs every key of database 0 to be in a group.
