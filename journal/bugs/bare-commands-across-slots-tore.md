@@ -35,4 +35,6 @@ To send a run of them as one transaction would not do either. Of 1,024 partition
 | `MSET` of 3 of the same 6 keys, 200 connections | 25,000 | 392 |
 | `DEL` of the same 3 keys, 50 connections | 16,667 | 214 |
 
+The on-sale through a gateway, in three runs each in turn, served 91,096 operations a second (78,264 to 123,849) just before the fix and 95,110 (95,082 to 107,272) with it. That noise could hide a cost of a fifth.
+
 Writes of the same keys take two syncs each, one after another. So 400 connections that all sent that `DEL` got `UNAVAILABLE Overloaded`, and so did 200 on six keys get `UNAVAILABLE` while the disk was slower.

@@ -2,11 +2,11 @@
 
 **Found by** an independent tester of the clients (a model), and by a load on the fix for [bare commands](bare-commands-across-slots-tore.md).
 
-**How it showed.** With no fault, on three nodes and a gateway that share four cores. These are single runs of 8 s.
+**How it showed.** With no fault, on three nodes and a gateway that share four cores. Each figure is a run of 8 s.
 
 | Load | `UNKNOWN` before | After |
 |---|--:|--:|
-| 300 clients' transactions of 300 KB across partitions, at 400 Mbit/s | 950 | 0 |
+| 300 clients' transactions of 300 KB across partitions, at 400 Mbit/s | 950 | 0 and 2 |
 | Their `MSET`s of 30 × 10 KB | 713 to 785 | 0 |
 | Their `MSET`s of 100 × 3 KB, on 1,024 partitions | 887 | 0 |
 | Their pipelined `SET`s of 30 KB, likewise | 55 | 0 |
@@ -26,4 +26,4 @@
 
 **Cost.** At the start of an outage, transactions that wait for it can fill the common window, and hold others up for about a quarter of the timeout.
 
-**What stays.** On starved cores, or while a disk stalls, a node can take longer to answer a take-back than is left: the last two rows.
+**What stays.** On starved cores, or while a disk stalls, a node can take longer to answer a take-back than is left: the last two rows. Without the loops, on a machine that was busy with other work, those scripts got 251 in one run of two, and scripts on six keys 914 in one of two.

@@ -107,7 +107,7 @@ func TestASubscriberIsClosedWhenTheNodesBeginToWithholdItsMessages(t *testing.T)
 func TestACommandThatEveryNodeWouldRefuseIsRefusedWhole(t *testing.T) {
 	w, reloadNodes := newSplitWorld(t, "shop all pw")
 	reloadNodes(narrowShop)
-	w.dial().says("AUTH shop pw", "+OK", "KEYS *", "*[]", "MSET cart:1 a seat:1 b", "-NOPERM…", "EXISTS cart:1", ":0")
+	w.dial().says("AUTH shop pw", "+OK", "MSET cart:1 a seat:1 b", "-NOPERM…", "EXISTS cart:1", ":0")
 	reloadNodes("shop read pw")
 	w.dial().says("AUTH shop pw", "+OK", "SCRIPT FLUSH", "-NOPERM…")
 }

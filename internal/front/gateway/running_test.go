@@ -19,11 +19,16 @@ type dawdler struct {
 }
 
 func (d dawdler) Random() uint64 {
-	if pause := max(d.w.dawdle, d.w.dawdleEach); pause > 0 && strings.Contains(string(debug.Stack()), "front/script") {
+	if pause := max(d.w.dawdle, d.w.dawdleEach); pause > 0 && isInLongJob() {
 		d.w.dawdle = 0
 		d.Sleep(pause)
 	}
 	return d.Process.Random()
+}
+
+func isInLongJob() bool {
+	stack := string(debug.Stack())
+	return strings.Contains(stack, "front/script") || strings.Contains(stack, "runElsewhere")
 }
 
 const longScript = "EVAL for~i=1,1e5~do~end~redis.call('SRANDMEMBER',KEYS[1])~return~redis.call('INCR',KEYS[2]) 2 {a}set {a}runs"

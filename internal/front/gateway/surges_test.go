@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/baton/internal/front/gateway"
 )
@@ -11,7 +12,7 @@ import (
 func TestASurgeOverManyPartitionsLeavesNoWriteInDoubt(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ clients, keys, bytes int }{
-		"crossings": {300, 2, 150_000}, "light writes": {2500, 1, 30_000},
+		"crossings": {300, 2, 150_000}, "too wide to cross": {300, 100, 3000}, "light writes": {2500, 1, 30_000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, gateway.Config{RefuseAfter: gateway.DefaultRefuseAfter})
@@ -39,6 +40,24 @@ func TestASurgeOverManyPartitionsLeavesNoWriteInDoubt(t *testing.T) {
 			if w.await(func() bool { return left == 0 }); replies["OK"] == 0 || replies["OK"]+replies["UNAVAILABLE"] != c.clients {
 				t.Errorf("they got %v", replies)
 			}
+		})
+	}
+}
+
+func TestALongCommandThatCannotBeCancelledLeavesNoTransactionInDoubt(t *testing.T) {
+	t.Parallel()
+	for lead := time.Duration(0); lead < 24*ms; lead += 3 * ms { // so that it begins at each step of the first ones
+		t.Run(fmt.Sprint(lead), func(t *testing.T) {
+			w := newWorld(t, gateway.Config{})
+			b, c := newBystanders(w), w.dialer("a")().says("SADD {a}set x y", ":2")
+			b.start(10, 0)
+			w.pass(lead)
+			w.dawdle = 3 * time.Second
+			c.send("SRANDMEMBER {a}set -100000")
+			w.await(func() bool { return w.dawdle == 0 })
+			b.start(20, 140*ms)
+			c.expect("*[…")
+			b.check()
 		})
 	}
 }
