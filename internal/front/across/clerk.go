@@ -62,7 +62,7 @@ func (k *clerk) review(copies []*partition.Copy) []*partition.Copy {
 func (o *Office) repay(c *partition.Copy, epoch record.Epoch, debt record.Debt) {
 	left, changed := len(debt.Shares), debt.Changed()
 	for _, s := range debt.Shares {
-		message := encodeReturn(s.Epoch, &record.Return{Attempt: debt.Attempt, Loan: s.Loan, Commit: debt.Index, Changed: changed}, s.Changes)
+		message := encodeReturn(s.Epoch, &record.Return{Attempt: debt.Attempt, Loan: s.Loan, Commit: debt.Index, Changed: changed}, s.Changes, c.ToldUs())
 		stillOwed := func() bool { return c.Loans().Revisit(epoch, func(*ledger.Desk) {}) }
 		o.insist(s.Lender, message, stillOwed, func() {
 			if left--; left == 0 {
@@ -81,7 +81,7 @@ func (o *Office) inquire(c *partition.Copy, epoch record.Epoch, loan record.Loan
 			next = d.Asked(loan.Index, status == once.Done, now)
 		})
 		if status == once.Done && string(fate) == void {
-			o.Serve(c.ID(), encodeReturn(epoch, &record.Return{Attempt: loan.Attempt, Loan: loan.Index}, nil), func(once.Status, []byte) {})
+			o.Serve(c.ID(), encodeReturn(epoch, &record.Return{Attempt: loan.Attempt, Loan: loan.Index}, nil, 0), func(once.Status, []byte) {})
 		} else {
 			o.clerk.task.RunBy(next)
 		}

@@ -9,7 +9,11 @@ import (
 func TestDeadlinesMoveOnlyByWhatClocksSurelyDiffer(t *testing.T) {
 	const beganMs, nowMs = 1000, 1010
 	for lendersMs, want := range map[int64]int64{1000: 0, 1005: 0, 1011: 0, 1255: 244, 755: -244} {
-		if got := (&attempt{beganMs: beganMs}).aheadMs(&borrowing{grant: grant{timeMs: lendersMs}}, nowMs); got != want {
+		var g grant // as an older node sends it
+		if !g.decode(record.AppendNumbers(nil, uint64(lent), 0, 0, uint64(lendersMs), 0, 0, 0, 0, 0, 0, 0, 0)) {
+			t.Fatal("the grant is malformed")
+		}
+		if got := g.aheadOf(beganMs, nowMs, 0); got != want {
 			t.Errorf("a loan at %d is %d ahead, not %d", lendersMs, got, want)
 		}
 	}

@@ -74,9 +74,10 @@ func (d *decision) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 		d.yields = true
 	case o.Exists():
 		return d.await(t, desk, o), false
-	case a == nil || d.dateLoans(t.Tx.Now()):
+	case a == nil || d.dateLoans(t):
 		if d.hasChanged = !unchanged(t, d.home.watches); a != nil && a.looks && d.Op.Slow {
-			a.longRun, d.whileBusy = t, d.askToConfirm
+			mostUs := t.Tx.MostUs()
+			a.longRun, d.whileBusy = t, func() { d.askToConfirm(mostUs) }
 		}
 		return v, true
 	}
@@ -87,13 +88,14 @@ func (d *decision) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 
 // dateLoans compares the lenders' times with the commit's, and reports whether what they have tried still holds. If not,
 // another trial could fail on other keys, and so on for ever. So all that are near to that will travel instead.
-func (d *decision) dateLoans(nowMs int64) (hold bool) {
+func (d *decision) dateLoans(t *partition.Txn) (hold bool) {
 	const nearDelays = 8
-	a := d.attempt
+	a, nowMs, lagMs := d.attempt, t.Tx.Now(), t.LagMs()
 	var near []string
 	for i := range a.loans {
 		b := &a.loans[i]
-		b.aheadMs = a.aheadMs(b, nowMs-d.Request.Now.Sub(b.cameAt).Milliseconds())
+		t.HearTold(b.toldUs)
+		b.aheadMs = b.aheadOf(b.askedMs-lagMs, nowMs-(d.Request.NowMs-b.cameMs), lagMs)
 		trial := b.trial(nowMs)
 		d.outdated, near = d.outdated || trial.Unsettled(1) != nil, append(near, trial.Unsettled(nearDelays)...)
 	}
@@ -161,7 +163,7 @@ func (d *decision) runWithLoans(t *partition.Txn, steps func() ([]int, error)) (
 			values = standIn(d.req.Job.Steps[0], b.text)
 		}
 		if err == nil {
-			err = tx.Host(&guests, record.ShiftDeadlines(values, -b.aheadMs, tx.Now()+1))
+			err = tx.Host(&guests, shiftTimes(values, -b.aheadMs, tx.Now()+1))
 		}
 	}
 	hosted, mustAsk := tx.Growth(), d.weigh(tx, homeFull)
@@ -195,7 +197,7 @@ func (d *decision) runWithLoans(t *partition.Txn, steps func() ([]int, error)) (
 		case b.standsIn && !moved:
 			changes = nil
 		case moved && !b.standsIn:
-			changes = b.interleave(changes, record.ShiftDeadlines(made[i], b.aheadMs, 1), makers[i])
+			changes = b.interleave(changes, shiftTimes(made[i], b.aheadMs, 1), makers[i])
 		}
 		debt.Shares[i] = record.Share{Lender: b.partition, Recovery: b.recovery, Epoch: b.loan.Epoch, Loan: b.loan.Index, Changes: changes}
 		bytes += len(changes)
@@ -205,11 +207,4 @@ func (d *decision) runWithLoans(t *partition.Txn, steps func() ([]int, error)) (
 	}
 	t.Tie(debt.Tie())
 	return nil
-}
-
-// aheadMs is how far a lender's time is surely ahead of the home's, or if negative behind it. The grant came at nowMs.
-// A deadline moves by that much when it crosses, so that no key's life is cut short. While clocks are in step, it is 0.
-func (a *attempt) aheadMs(b *borrowing, nowMs int64) int64 {
-	least, most := b.timeMs-nowMs-1, b.timeMs-a.beganMs+1
-	return min(max(least, 0), most)
 }

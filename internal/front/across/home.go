@@ -51,11 +51,11 @@ type transaction struct {
 // attempt is one try at borrowing the keys and committing.
 type attempt struct {
 	record.Attempt
-	beganMs int64       // the home's time
 	loans   []borrowing // one for each lender
 	bytes   int         // that they have sent
 	awaited int         // answers
 	ended   bool
+	toldUs  int64        // the home's latest TIME, once it has
 	due     host.Instant // when to give its loans back, if it has any and still lacks others
 
 	// looks says that it takes no loans (reads.go).
@@ -70,8 +70,8 @@ type borrowing struct {
 	backFor              string       // why the lender has handed the petition back, if it has
 	sentIn               record.Epoch // the lender's, by this node's map
 	grant
-	cameAt  host.Instant
-	aheadMs int64 // of its time, once the job runs
+	askedMs, cameMs int64 // by this node's clock
+	aheadMs         int64 // of its time, once the job runs
 }
 
 func (b *borrowing) lost() bool { return b.backFor != "" || b.failed }
@@ -120,7 +120,7 @@ func (t *transaction) open() (done bool) {
 			v.Queue(&t.place, obstacle)
 			return
 		case t.mustRun || t.reads() || v.MayRun(t.req.Job.Numbered):
-			t.attempt = &attempt{beganMs: v.TimeMs(&t.Request), due: host.Never, looks: t.looksLeft > 0}
+			t.attempt = &attempt{due: host.Never, looks: t.looksLeft > 0}
 			t.attempt.Attempt = record.Attempt{Home: t.copy.ID(), Recovery: v.Recovery, Epoch: v.Epoch(), ID: t.Host.Random()}
 			v.Open(t.attempt.Attempt)
 		}
@@ -248,7 +248,7 @@ func (t *transaction) ask(b *borrowing, alone bool) {
 func (t *transaction) send(b *borrowing, message []byte) {
 	a, task := t.attempt, t.Task
 	a.awaited++
-	b.sentIn = t.Env.Map().Entries[b.partition].Epoch
+	b.sentIn, b.askedMs = t.Env.Map().Entries[b.partition].Epoch, t.office.clockMs()
 	t.callAsUser(b, message, func(status once.Status, answer []byte) {
 		if isHandBack(status, answer) {
 			b.backFor = string(answer)
@@ -263,7 +263,7 @@ func (t *transaction) send(b *borrowing, message []byte) {
 		if a.longRun != nil && b.ruling != lent {
 			a.longRun.Cancel()
 		}
-		b.cameAt = t.office.env.Host.Now()
+		b.cameMs = t.office.clockMs()
 		if a.bytes += len(b.text) + len(b.changes) + len(b.values); a.ended {
 			t.office.giveBack(a, b)
 		}
@@ -278,9 +278,9 @@ func (o *Office) giveBack(a *attempt, b *borrowing) {
 	switch {
 	case b.ruling != lent || a.confirmations != nil:
 	case a.looks:
-		o.call(b.partition, encodeConfirmation(a.Attempt), func(once.Status, []byte) {})
+		o.call(b.partition, encodeConfirmation(a.Attempt, a.toldUs), func(once.Status, []byte) {})
 	default:
-		o.call(b.partition, encodeReturn(b.loan.Epoch, &record.Return{Attempt: a.Attempt, Loan: b.loan.Index}, nil), func(once.Status, []byte) {})
+		o.call(b.partition, encodeReturn(b.loan.Epoch, &record.Return{Attempt: a.Attempt, Loan: b.loan.Index}, nil, a.toldUs), func(once.Status, []byte) {})
 	}
 }
 
@@ -291,7 +291,7 @@ func (t *transaction) endAttempt(mayHaveCommitted bool) {
 		return
 	}
 	commit, known := t.copy.Loans().End(a.Attempt)
-	t.attempt, a.ended, t.commit = nil, true, commit
+	t.attempt, a.ended, a.toldUs, t.commit = nil, true, t.copy.ToldUs(), commit
 	if commit != 0 {
 		t.office.Committed.Add(1)
 		return
@@ -347,7 +347,7 @@ func (t *transaction) decide(d *decision) (done bool) {
 		case d.again:
 			return t.tryAgain(nil)
 		case t.attempt != nil && t.attempt.looks && d.veto == nil && t.verdict.Outcome == partition.Go:
-			t.askToConfirm()
+			t.askToConfirm(t.copy.ToldUs())
 			t.then(t.awaitConfirmations)
 			return true
 		}

@@ -51,7 +51,7 @@ func (o *Office) Serve(p record.PartitionID, message []byte, answer Answerer) {
 		return
 	}
 	if kind(message[0]) == confirm {
-		o.confirm(lookName{f.Attempt(), p}, answer)
+		o.confirm(lookName{f.Attempt(), p}, readToldUs(f), answer)
 		return
 	}
 	r := o.newRunner()
@@ -116,6 +116,7 @@ type lending struct {
 	service
 	petition
 	homeActive partmap.Member // when it came
+	clock      lendersClock
 	grant      grant
 	job        exec.Job
 }
@@ -134,7 +135,7 @@ func (l *lending) prepare(f *record.Fields, part exec.Part) (ok bool) {
 	if !l.decode(f) || int(l.attempt.Home) >= len(entries) {
 		return false
 	}
-	l.homeActive = entries[l.attempt.Home].Active
+	l.homeActive, l.clock.arrivedMs = entries[l.attempt.Home].Active, l.office.clockMs()
 	first, _ := l.Env.Keeper().Env.Settings.SlotsOf(l.copy.ID())
 	l.job = exec.Job{Steps: l.tried, Exec: len(l.tried) > 0, Slot: first, Access: l.Client.Access, Part: part}
 	l.Out.Proto = l.proto
@@ -171,7 +172,7 @@ func (l *lending) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 	case !unchanged(t, l.watches):
 		l.grant.ruling = changed
 	default:
-		l.grant.recovery = desk.Recovery
+		l.grant.recovery, l.clock.lagMs = desk.Recovery, t.LagMs()
 		return v, true
 	}
 	t.Abort(false)
@@ -258,6 +259,8 @@ func (l *lending) report() []byte {
 		l.grant = grant{ruling: refused, text: out[1 : len(out)-2]}
 	case l.grant.ruling == lent:
 		l.grant.loan, l.grant.text = l.gate().Logged(), out
+		l.clock.leftMs, l.clock.toldUs = l.office.clockMs(), l.copy.ToldUs()
+		l.grant.lendersClock = l.clock
 	}
 	return l.grant.encode()
 }
@@ -268,13 +271,14 @@ type taking struct {
 	epoch   record.Epoch
 	tie     record.Tie
 	changes []byte
+	toldUs  int64
 	open    bool    // the loan is
 	heir    *runner // next in line for its keys, if any
 	job     exec.Job
 }
 
 func (k *taking) start(f *record.Fields) (done bool) {
-	k.epoch, k.tie, k.changes = record.Epoch(f.Number()), f.Element(), f.Element()
+	k.epoch, k.tie, k.changes, k.toldUs = record.Epoch(f.Number()), f.Element(), f.Element(), readToldUs(f)
 	if f.Err != nil || !k.tie.Valid() || k.tie.Role() != record.Returns {
 		return k.refuse(errMalformed)
 	}
@@ -307,6 +311,7 @@ func (k *taking) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 
 // Run logs nothing if the loan is over. The answer then waits for the whole log, which has the record that ended it.
 func (k *taking) Run(_ *command.Call, t *partition.Txn, quick bool, _ exec.Runner) error {
+	t.HearTold(k.toldUs)
 	if t.Span(nil); !k.open {
 		return nil
 	}

@@ -19,11 +19,11 @@ type kind uint8
 const (
 	ping     kind = iota // answered at once, with nothing
 	lend                 // a petition, answered with a grant
-	give                 // | epoch of the loan | a tie that Returns | changes |, answered with nothing once the loan is over
+	give                 // | epoch of the loan | a tie that Returns | changes | the home's latest TIME |, answered with nothing once the loan is over
 	inquire              // | attempt | lender | loan |, answered with needed or void
 	relay                // another message, which the node is to pass on to the partition's active
 	look                 // a petition of a read, answered with a grant that has no loan. Older nodes call it malformed.
-	confirm              // | attempt |, answered with a grant that has only a ruling
+	confirm              // | attempt | the home's latest TIME |, answered with a grant that has only a ruling
 	lendRoom             // | the memory that it wants | a petition |. Older nodes call it malformed.
 	hold                 // a look that also holds its keys. Older nodes call this and the rest malformed.
 	stake                // | attempt | age | use | keys |, answered with nothing once it is the transaction's turn, or else with notYet
@@ -164,16 +164,17 @@ type grant struct {
 	changes  []byte // of the tried commands, and of the keys that were due
 	values   []byte // as changes that would make them
 	// These come last, since an older node neither sends nor reads them.
+	lendersClock
 	starts    []int // for each tried command, how many of the changes come before it
 	lifetimes command.Lifetimes
 }
 
 func (g *grant) encode() []byte {
-	b := make([]byte, 0, 64+len(g.text)+len(g.changes)+len(g.values))
+	b := make([]byte, 0, 96+len(g.text)+len(g.changes)+len(g.values))
 	b = record.AppendNumbers(b, uint64(g.ruling), uint64(g.loan.Epoch), uint64(g.loan.Index), uint64(g.timeMs), uint64(g.full), uint64(g.room))
 	b = record.AppendNumbers(b, uint64(g.slot), uint64(g.bytes), uint64(g.recovery))
 	b = record.AppendElement(record.AppendElement(record.AppendElement(b, g.text), g.changes), g.values)
-	b = record.AppendNumbers(b, uint64(len(g.starts)))
+	b = record.AppendNumbers(g.append(b), uint64(len(g.starts)))
 	for _, start := range g.starts {
 		b = record.AppendNumbers(b, uint64(start))
 	}
@@ -186,7 +187,9 @@ func (g *grant) decode(b []byte) (ok bool) {
 	g.timeMs, g.full, g.room = int64(f.Number()), admit.Shortage(f.Number()), int64(f.Number())
 	g.slot, g.bytes, g.recovery = int(f.Number()), int(f.Number()), record.BranchID(f.Number())
 	g.text, g.changes, g.values = f.Element(), f.Element(), f.Element()
+	g.lendersClock = lendersClock{arrivedMs: g.timeMs}
 	if len(f.Rest) > 0 {
+		g.lendersClock = readLendersClock(&f)
 		for n := f.Number(); n > 0 && f.Err == nil; n-- {
 			g.starts = append(g.starts, int(f.Number()))
 		}
@@ -195,12 +198,14 @@ func (g *grant) decode(b []byte) (ok bool) {
 	return f.Err == nil
 }
 
-func encodeReturn(epoch record.Epoch, r *record.Return, changes []byte) []byte {
-	b := record.AppendNumbers(append(make([]byte, 0, 64+len(changes)), byte(give)), uint64(epoch))
-	return record.AppendElement(record.AppendElement(b, r.Tie()), changes)
+func encodeReturn(epoch record.Epoch, r *record.Return, changes []byte, toldUs int64) []byte {
+	b := record.AppendNumbers(append(make([]byte, 0, 96+len(changes)), byte(give)), uint64(epoch))
+	return record.AppendNumbers(record.AppendElement(record.AppendElement(b, r.Tie()), changes), uint64(toldUs))
 }
 
-func encodeConfirmation(a record.Attempt) []byte { return a.Append([]byte{byte(confirm)}) }
+func encodeConfirmation(a record.Attempt, toldUs int64) []byte {
+	return record.AppendNumbers(a.Append([]byte{byte(confirm)}), uint64(toldUs))
+}
 
 func encodeStake(s *ledger.Stake) []byte {
 	return appendList(record.AppendNumbers(s.Attempt.Append([]byte{byte(stake)}), s.Age, uint64(s.Use)), s.Keys)

@@ -39,6 +39,7 @@ type looking struct {
 	lending
 	watches    []partition.Watch // of every time that the job has begun; the last len(keys) count
 	confirming bool
+	toldUs     int64 // the home's latest TIME, by the confirmation
 	holds      bool
 	hold       *ledger.Stake // once it has one
 	heldIn     record.Epoch
@@ -78,6 +79,7 @@ func (l *looking) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 	}
 	switch l.grant = (grant{ruling: lent}); {
 	case !l.confirming:
+		l.clock.lagMs = t.LagMs()
 		for _, key := range l.keys {
 			l.watches = append(l.watches, t.Watch(key))
 		}
@@ -92,6 +94,7 @@ func (r *runner) mayAwaitLoan(holds bool) bool { return !holds && !r.Op.LoanWait
 
 func (l *looking) Run(call *command.Call, t *partition.Txn, quick bool, run exec.Runner) error {
 	if t.Span(slotsOf(l.keys)); l.confirming {
+		t.HearTold(l.toldUs)
 		return nil
 	}
 	return l.gather(call, t, quick, run)
@@ -139,13 +142,13 @@ func (l *looking) unwatch() {
 }
 
 // confirm serves that message. A look that this office does not have counts as changed.
-func (o *Office) confirm(name lookName, answer Answerer) {
+func (o *Office) confirm(name lookName, toldUs int64, answer Answerer) {
 	l := o.looks[name]
 	if l == nil || l.confirming {
 		answer(once.Done, (&grant{ruling: changed}).encode())
 		return
 	}
-	l.confirming, l.answer = true, answer
+	l.confirming, l.toldUs, l.answer = true, toldUs, answer
 	l.Task.Post()
 }
 
@@ -153,7 +156,7 @@ func (o *Office) confirm(name lookName, answer Answerer) {
 func (t *transaction) reads() bool { return t.req.Job.Numbered == nil }
 
 // askToConfirm begins step 3 at the home, unless that has begun.
-func (t *transaction) askToConfirm() {
+func (t *transaction) askToConfirm(toldUs int64) {
 	a := t.attempt
 	if a.confirmations != nil {
 		return
@@ -161,7 +164,7 @@ func (t *transaction) askToConfirm() {
 	a.confirmations = make([]borrowing, len(a.loans))
 	for i := range a.loans {
 		a.confirmations[i].share = a.loans[i].share
-		t.send(&a.confirmations[i], encodeConfirmation(a.Attempt))
+		t.send(&a.confirmations[i], encodeConfirmation(a.Attempt, toldUs))
 	}
 }
 

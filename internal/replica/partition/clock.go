@@ -16,6 +16,8 @@ const (
 	mostLagMs = 250
 	// A lag shrinks by one millisecond in every lagRatio.
 	lagRatio = 200
+	// mostToldMs is how far ahead another partition's TIME may be and still count. This one's stands nearly still that long.
+	mostToldMs = 2 * mostLagMs
 )
 
 // clock carries a partition's time over from one active to the next.
@@ -124,7 +126,26 @@ func (c *Copy) takeOver(t *Tick) {
 	if c.log.TimeMs > nodeMs-min(c.clock.lag(now), 0)+mostLagMs {
 		c.clock = clock{lagMs: nodeMs - c.log.TimeMs, since: now}
 	}
+	// The predecessor may have told another partition's time, which no log has. That was not past the nodes' clocks.
+	if timeMs := c.timeMs(nodeMs, now); c.tiedMs != 0 && timeMs-c.tiedMs < mostToldMs {
+		c.hearTold(nodeMs*1000, timeMs)
+	}
 }
+
+func (c *Copy) hearTold(toldUs, timeMs int64) {
+	if toldUs/1000-timeMs <= mostToldMs {
+		c.told.Raise(toldUs)
+	}
+}
+
+// HearTold makes the partition's next TIME later than one that another partition has told.
+func (t *Txn) HearTold(toldUs int64) { t.copy.hearTold(toldUs, t.Tx.Now()) }
+
+// ToldUs is the latest TIME that the copy has told or heard of. It takes no lock.
+func (c *Copy) ToldUs() int64 { return c.told.Us() }
+
+// LagMs is how far the partition's time is behind its node's clock. The partition must be locked by t.
+func (t *Txn) LagMs() int64 { return t.copy.clock.lag(t.began) }
 
 // lagBounds says how far the predecessor's time can be behind this node's clock, and what to take if no record has
 // shown it. While the nodes' clocks are in step, that is at most mostLagMs, however many actives there have been.

@@ -154,6 +154,7 @@ type Copy struct {
 
 	lane  *frame.Lane // of the worker that last wrote
 	clock clock
+	told  store.Told
 	// goneMs is the latest deadline whose expiry a read may have shown and not logged, or 0.
 	goneMs int64
 	metadata

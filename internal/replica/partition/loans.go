@@ -241,9 +241,6 @@ type Active struct {
 // Epoch is the active's.
 func (v Active) Epoch() record.Epoch { return v.c.seal }
 
-// TimeMs is the partition's time.
-func (v Active) TimeMs(r *Request) int64 { return v.c.timeMs(r.NowMs, r.Now) }
-
 // Saved is the saved point.
 func (v Active) Saved() record.Index { return v.c.log.Saved }
 

@@ -23,6 +23,7 @@ type metadata struct {
 	// lastMessage is a record after which the log has no message.
 	lastMessage record.Index
 	channels    channels
+	tiedMs      int64 // the time of the last record of a transaction across partitions
 }
 
 // note takes record i, which has just been appended.
@@ -44,6 +45,7 @@ func (m *metadata) note(i record.Index, r record.Record, saved record.Index) {
 	}
 	if r.HasTie() {
 		m.book.Note(i, r)
+		m.tiedMs = r.TimeMs()
 	}
 	if r.HasOutcome() {
 		m.requests.note(i, r, saved)

@@ -125,7 +125,7 @@ func (c *Copy) Begin(t *Txn, slot int, class admit.Class, r *Request) Verdict {
 	t.copy, t.lead, t.class, t.began = c, c.lead, class, r.Now
 	t.slot, t.wide = slot, slot == AnySlot || r.Wide
 	t.Tx = c.data.Begin(c.timeMs(r.NowMs, r.Now), record.Start(t.buf))
-	if t.Tx.Limit = c.lead.limit; c.lead.desk != nil {
+	if t.Tx.Limit, t.Tx.Told = c.lead.limit, &c.told; c.lead.desk != nil {
 		t.Tx.Held, t.loanWait = c.lead.desk.Held(), r.LoanWait
 		t.long = r.Ticket != nil
 	}

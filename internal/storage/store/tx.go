@@ -15,6 +15,7 @@ type Tx struct {
 	store  *Store
 	now    int64
 	nowUs  int64 // 0 until NowUs is called
+	toldUs int64 // what that returns
 	buf    []byte
 	start  int // where the changes begin in buf
 	count  int
@@ -33,7 +34,10 @@ type Tx struct {
 	patience  int    // for expiring fields (fields.go)
 	hiddenMs  int64  // see HiddenMs
 	passedMs  int64  // see PassedMs
-	latestUs  int64  // that NowUs has returned in any Tx of this store
+	latestUs  int64  // the last nowUs of any Tx of this store
+
+	// Told, if it is set after Begin, is what NowUs must pass.
+	Told *Told
 
 	// Held, if it is set after Begin, is the keys that are on loan (loans.go).
 	Held   Held
@@ -58,22 +62,12 @@ func (s *Store) Begin(nowMs int64, buf []byte) *Tx {
 	tx.nowUs, tx.start, tx.patience, tx.long, tx.leftDue = 0, len(buf), quickPatience, false, false
 	tx.overdraft = s.overdraft
 	tx.Usage, tx.Limit, tx.bytesAtBegin, tx.refused, tx.gapBytes = Usage{}, 0, s.Bytes(), false, 0
-	tx.loggedWhole, tx.hiddenMs, tx.passedMs, tx.Held, tx.met = nil, 0, 0, nil, 0
+	tx.loggedWhole, tx.hiddenMs, tx.passedMs, tx.Held, tx.met, tx.Told = nil, 0, 0, nil, 0, nil
 	return tx
 }
 
 // Now is the time given to Begin.
 func (tx *Tx) Now() int64 { return tx.now }
-
-// NowUs is Now in microseconds, whose last three digits come from clockUs. It stays the same within
-// a Tx, and is later in each Tx that asks, because scripts use it as a member's name or a place in line.
-func (tx *Tx) NowUs(clockUs int64) int64 {
-	if tx.nowUs == 0 {
-		tx.nowUs = max(tx.now*1000+clockUs%1000, tx.latestUs+1)
-		tx.latestUs = tx.nowUs
-	}
-	return tx.nowUs
-}
 
 // Changes returns Begin's buffer with the changes so far, and their number.
 // After Commit it is good until the next Release.
