@@ -23,3 +23,5 @@ What that node was waiting for was not captured. No cause other than starvation 
 | 44 busy loops | Not run | 2.1 s | 1.2 s |
 
 A machine that is slower still can pass any bound.
+
+The flapping drill's failures had [a cause in the product](flapping-drill-on-a-starved-machine.md). The race still fails when it is starved: beside twelve busy loops and another cluster on four cores, it made 8 handovers a second, and a stream request took 11.7 s. We did not trace that request.

@@ -25,3 +25,7 @@ With 20 loops they showed none, against 0 and 1. That is no cure, so it was not 
 **Why the first false alarm cannot be avoided.** Take two runs of a cluster at rest. In one a node freezes for good, and in the other a burst keeps it off its core from the same moment, for longer than a failover takes. Until it runs again its peers get the same packets in both, and it can do nothing itself. So whatever fails it over in time in the first does so in the second.
 
 **A controller that was replaced though it was not cut off,** as in 2 of 16 cuts on a fleet, did not show in four more seeds of `TestTheControllerKeepsUpOnASlowNetwork`, which cuts a tenth of 240 simulated nodes. That has no processors. A starved controller [did resign](the-controllers-post-went-round.md), which may have been it.
+
+**A restarting node that seemed stuck for 2 s** showed again in one of five restarts among [sixty starved nodes](storms-at-sixty-nodes.md). The stacks had a thread decoding CBOR, which was runnable, and none that waited for a lock. Its cores were 1% idle, so that one was most likely waiting for a core.
+
+**Requests of 6 s during fills** did not show in `benchmarks large --gb 0.4 --rate 5000 --events calm,add,rebuild` on two busy cores. The slowest took 443 ms. That is far less data than in [the runs that had them](../large-data.md).

@@ -18,7 +18,9 @@
 |---|--:|---|
 | `stampede` | 1.5, 0.85, 0.53 | Passed |
 | `laggards` | **11.6**, 4.3, 3.5 | The first failed. All were before that fix. |
-| `churn` | | Two ended after about a minute, when a move was refused because a live node had been failed over. No pause or stream request had taken over 3.5 s. |
+| `churn` | | Two ended after about a minute, when a move was refused because a live node had been failed over. No pause or stream request had taken over 3.5 s. The third, below, **failed** too. |
+
+The third `churn` made 58,000 handovers and five kills. Its first 29,000 paused for at most 3.3 s. Then other work left the nodes' cores 0 to 2% idle, with up to 1,400 threads waiting on the machine, though no sync of a probe took 0.5 s. A stream request took 12 s, a pause 15, and the cluster did not settle in two minutes. During that pause commands were 1.5 s and more apart, and three controllers followed each other, each failing live nodes over and taking others back. So starvation makes more role changes, which need more processor time. Runs of 80 s on six busy cores had the same before and after this round's fixes: 65 and 61 failovers, and pauses of up to 18 and 15 s.
 
 No run that reached its checker lost a write or broke a stream's order. A refused move still fails a drill, but now only at its end.
 
