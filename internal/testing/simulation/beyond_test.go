@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -13,15 +14,20 @@ import (
 func (c *cluster) startTwoOnOldDisks() (third *server) {
 	set := c.membersOfFirst()
 	shopper := c.call(set[0]).send("SET seat ann").expect("+OK")
-	images := []simhost.Image{set[0].Disk().Clone(), set[1].Disk().Clone()}
+	images := map[*server]simhost.Image{}
+	for _, s := range set {
+		images[s] = s.Disk().Clone()
+	}
 	shopper.send("SET seat bob").expect("+OK").send("SET seat cat").expect("+OK")
 	c.crash("fault: old disk", true, set...)
-	for i, image := range images {
-		set[i].Disk().Restore(image)
-		set[i].start()
+	c.expect(c.pass(roleLimit)) // whichever is missed first may be dropped, and its disk would not count
+	old := c.membersOfFirst()[:2]
+	for _, s := range old {
+		s.Disk().Restore(images[s])
+		s.start()
 	}
 	c.expect(c.pass(roleLimit))
-	return set[2]
+	return set[slices.IndexFunc(set, func(s *server) bool { return !slices.Contains(old, s) })]
 }
 
 var setAmongSeven = admin.Init{Nodes: 7, Partitions: 1, Copies: 3, MinCopies: 2}
