@@ -14,3 +14,5 @@
 
 **What is left.** The id that `XADD *` makes has the time of the loan. Later commands of the transaction can compare it, trim by it and return it, so moving it would mean sending the whole Redis stream for each `XADD` (`TestKnownIssueALentKeysNewIDHasTheTimeOfItsLoan`).
 Times are told apart by their value, so one that an earlier command gave the key in the loan's own millisecond can pass for the transaction's.
+
+**A second reader** (a model) found that a `MULTI` on two busy Redis streams of 40 MB then got `UNAVAILABLE`: neither could travel, and some entry became idle during every loan. Once travel is refused, the home now takes what the trial found (`TestATransactionCommitsThoughNoTrialHoldsAndNoValueCanTravel`). That never claims an entry early, but can leave one for the next claim (`TestKnownIssueALargeBusyKeysIdleEntriesAreThoseOfItsLoan`). That `MULTI` now takes a median of 27 ms, against 17 ms before either fix. With 20 MB, which do travel, it takes 75 ms.

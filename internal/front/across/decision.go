@@ -97,7 +97,7 @@ func (d *decision) dateLoans(t *partition.Txn) (hold bool) {
 		t.HearTold(b.toldUs)
 		b.aheadMs = b.aheadOf(b.askedMs-lagMs, nowMs-(d.Request.NowMs-b.cameMs), lagMs)
 		trial := b.trial(nowMs)
-		d.outdated, near = d.outdated || trial.Unsettled(1) != nil, append(near, trial.Unsettled(nearDelays)...)
+		d.outdated, near = d.outdated || trial.Unsettled(1, !d.cannotTravel) != nil, append(near, trial.Unsettled(nearDelays, !d.cannotTravel)...)
 	}
 	if d.outdated {
 		d.unsettled = append(d.unsettled, near...)

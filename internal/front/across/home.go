@@ -44,6 +44,8 @@ type transaction struct {
 	staked    bool     // it has waited for its turn, and no attempt has ended since (turns.go)
 	mustRun   bool     // its number is the next, whatever a first look says
 	unsettled []string // keys whose trials a commit would come too late for
+	// cannotTravel says that their values have been refused.
+	cannotTravel bool
 
 	commit record.Index // or 0 if that is not known
 }
@@ -325,7 +327,7 @@ func (t *transaction) tryAgain(first *share) (done bool) {
 
 // planAgain is tryAgain with other keys travelling. Those that need not must never be why it is refused.
 func (t *transaction) planAgain(unsettled []string) (done bool) {
-	t.unsettled = unsettled
+	t.unsettled, t.cannotTravel = unsettled, t.cannotTravel || unsettled == nil
 	t.makePlan()
 	return t.tryAgain(nil)
 }

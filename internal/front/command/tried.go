@@ -18,6 +18,8 @@ type Lifetimes struct {
 	byKey map[string]map[int64]bool
 	// slackMs is how much later a key's commands would have to run to do or say something else, or 0.
 	slackMs map[string]int64
+	// conditionsMs is the same for GT and LT alone.
+	conditionsMs map[string]int64
 }
 
 func (l *Lifetimes) add(key []byte, deadline int64) {
@@ -28,7 +30,7 @@ func (l *Lifetimes) add(key []byte, deadline int64) {
 
 func (l *Lifetimes) of(key []byte) map[int64]bool {
 	if l.byKey == nil {
-		l.byKey, l.slackMs = map[string]map[int64]bool{}, map[string]int64{}
+		l.byKey, l.slackMs, l.conditionsMs = map[string]map[int64]bool{}, map[string]int64{}, map[string]int64{}
 	}
 	if l.byKey[string(key)] == nil {
 		l.byKey[string(key)] = map[int64]bool{}
@@ -38,12 +40,15 @@ func (l *Lifetimes) of(key []byte) map[int64]bool {
 
 // holdsFor notes that a command on a key would have gone otherwise so much later.
 func (l *Lifetimes) holdsFor(key []byte, ms int64) {
-	if l == nil || ms == 0 {
-		return
-	}
-	if slack := l.slackMs[string(key)]; slack == 0 || ms < slack {
+	if l != nil {
 		l.of(key)
-		l.slackMs[string(key)] = ms
+		tighten(l.slackMs, key, ms)
+	}
+}
+
+func tighten(slacks map[string]int64, key []byte, ms int64) {
+	if slack := slacks[string(key)]; ms != 0 && (slack == 0 || ms < slack) {
+		slacks[string(key)] = ms
 	}
 }
 
@@ -62,6 +67,7 @@ func (l *Lifetimes) compare(key []byte, a, b int64) {
 	moves, first, last := l.byKey[string(key)], min(a, b), max(a, b)
 	if moves[first] && !moves[last] {
 		l.holdsFor(key, last-first)
+		tighten(l.conditionsMs, key, last-first)
 	}
 }
 
@@ -86,14 +92,14 @@ func (l *Lifetimes) carry(tx *store.Tx, from, to []byte) {
 	}
 }
 
-// Append writes | key | count | deadline ... | slack | for each key.
+// Append writes | key | count | deadline ... | slack | that of conditions | for each key.
 func (l *Lifetimes) Append(b []byte) []byte {
 	for _, key := range slices.Sorted(maps.Keys(l.byKey)) {
 		b = record.AppendNumbers(record.AppendElement(b, []byte(key)), uint64(len(l.byKey[key])))
 		for _, deadline := range slices.Sorted(maps.Keys(l.byKey[key])) {
 			b = record.AppendNumbers(b, uint64(deadline))
 		}
-		b = record.AppendNumbers(b, uint64(l.slackMs[key]))
+		b = record.AppendNumbers(b, uint64(l.slackMs[key]), uint64(l.conditionsMs[key]))
 	}
 	return b
 }
@@ -106,6 +112,7 @@ func (l *Lifetimes) Read(f *record.Fields) {
 			l.add(key, int64(f.Number()))
 		}
 		l.holdsFor(key, int64(f.Number()))
+		tighten(l.conditionsMs, key, int64(f.Number()))
 	}
 }
 
@@ -116,8 +123,14 @@ type Trial struct {
 }
 
 // Unsettled returns the keys whose commands might do something else after so many times the trial's delay.
-func (t *Trial) Unsettled(delays int64) (keys []string) {
-	for key, slack := range t.slackMs {
+// In a busy Redis stream some entry becomes idle during every loan. So if values cannot travel, only GT and LT count, and
+// such an entry is left for the next claim.
+func (t *Trial) Unsettled(delays int64, canTravel bool) (keys []string) {
+	slacks := t.conditionsMs
+	if canTravel {
+		slacks = t.slackMs
+	}
+	for key, slack := range slacks {
 		if slack <= delays*(t.EffectMs-t.TriedMs) {
 			keys = append(keys, key)
 		}

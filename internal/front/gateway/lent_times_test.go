@@ -65,15 +65,20 @@ func TestATransactionReadsAllIdleTimesAtOneMoment(t *testing.T) {
 	}
 }
 
-func TestClaimsAreJudgedAtTheCommitInKeysTooLargeToTravel(t *testing.T) {
-	w := newLoanWorld(t)
-	lent := w.jobs("jobs")
-	w.c.says("COPY "+lent+" a", ":1")
-	for _, key := range []string{lent, "a"} {
+// enlarge makes Redis streams too large to travel.
+func (w *loanWorld) enlarge(keys ...string) {
+	for _, key := range keys {
 		for range 9 {
 			w.c.says("EVAL redis.call('xadd',KEYS[1],'*','f',string.rep('x',4e6)) 1 "+key, "_")
 		}
 	}
+}
+
+func TestClaimsAreJudgedAtTheCommitInKeysTooLargeToTravel(t *testing.T) {
+	w := newLoanWorld(t)
+	lent := w.jobs("jobs")
+	w.c.says("COPY "+lent+" a", ":1")
+	w.enlarge(lent, "a")
 	w.c.says(takeJob(lent), "*[…", takeJob("a"), "*[…")
 	if got := w.exec("XCLAIM a g bob 100 1-1 JUSTID", "XCLAIM "+lent+" g bob 100 1-1 JUSTID"); got != `*[*[$"1-1"] *[$"1-1"]]` {
 		t.Errorf("it got %s", got)
@@ -219,4 +224,32 @@ func TestAScriptKeepsIdleTimesByTheirOwnPartitionsTime(t *testing.T) {
 			t.Errorf("an idle time of 1000 ms was read as %d, and written as %d", read, written)
 		}
 	})
+}
+
+// busyJobs makes two Redis streams that are too large to travel, whose entries keep passing an idle time of a minute.
+func (w *loanWorld) busyJobs() (lent string) {
+	lent = w.jobs("jobs")
+	w.c.says("EVAL for~i=2,6000~do~redis.call('xadd',KEYS[1],i,'f',1)~redis.call('xclaim',KEYS[1],'g','ada',0,i,'force','idle',60000-5*i)~end 1 "+lent, "_")
+	w.c.says("COPY "+lent+" a", ":1")
+	w.enlarge(lent, "a")
+	w.Slow(w.lender, w.home, 15*ms, 0)
+	return lent
+}
+
+func TestATransactionCommitsThoughNoTrialHoldsAndNoValueCanTravel(t *testing.T) {
+	w := newLoanWorld(t)
+	lent := w.busyJobs()
+	for _, last := range []string{"XLEN " + lent, "XINFO STREAM " + lent + " FULL COUNT 1"} {
+		if got := w.exec("XAUTOCLAIM a g bob 60000 0 COUNT 9000 JUSTID", "XAUTOCLAIM "+lent+" g bob 60000 0 COUNT 9000 JUSTID", last); got[0] != '*' {
+			t.Errorf("it got %s", got)
+		}
+	}
+}
+
+func TestKnownIssueALargeBusyKeysIdleEntriesAreThoseOfItsLoan(t *testing.T) {
+	w := newLoanWorld(t)
+	lent := w.busyJobs()
+	w.c.says("MULTI", "+OK", "DEL {a}other", "+QUEUED", "XPENDING a g IDLE 60000 - + 9000", "+QUEUED", "XPENDING "+lent+" g IDLE 60000 - + 9000", "+QUEUED")
+	got := w.c.send("EXEC").next().Parts
+	known.Issue(t, len(got[1].Parts) != len(got[2].Parts), "two equal keys have %d and %d idle entries", len(got[1].Parts), len(got[2].Parts))
 }
