@@ -22,7 +22,7 @@ A gateway's consumers follow only the cluster that the gateway names, and rejoin
 
 A gateway never follows a cluster with another history, so its number of partitions cannot change, and the code for that is gone.
 
-**What remains.** A client that starts while only another cluster answers at its seeds cannot know better. `changes.Config.Cluster` names one outright.
+**What remains.** A client that starts while only another cluster answers at its seeds cannot know better. `changes.Config.Cluster` names one outright. A direct stock client sends nothing that names its cluster, so a node cannot tell one that has strayed from one of its own.
 
 **Tests.** In the gateway, `TestAnotherClusterAtASeedIsNotUsedWhileTheOwnIsDown`, `TestSeedsOfTwoClustersAreAnErrorUntilOneGoes` and `TestANewClusterAtTheSameAddressesIsRefused`.
 In `changes`, `TestSeedsOfTwoClustersAreRefusedUnlessOneIsNamed` and `TestARestoredCopyIsNotFollowedWhileTheClusterLives`. For the tools, `TestAToolRefusesAnAddressThatPassesToAnotherCluster`. For the rules, `client/pin_test.go`.

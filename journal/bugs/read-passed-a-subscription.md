@@ -32,14 +32,14 @@ The old poll also took one round for all of a worker's sockets, though a round t
 
 **Tests.** `TestAGatewaysFirstReadFollowsASubscriptionThatIsUnreadInItsSocket`, `TestAMassOfSubscriptionsHoldsUpNoReadOfAnotherName` and `TestAfterInputWaitsForMoreSocketsThanOneRoundTakes`.
 
-**Cost.** Every read waits for the slowest worker. These are thousands of `GET`s a second, before and after, in two runs of 1.5 s each. The node, the gateway and the load shared four cores of a busy machine.
+**Cost.** Every read waits for the slowest worker. These are thousands of operations a second in `benchmarks versus --cases onsale-followed`, on a quiet machine of 32 cores: the median and range of three runs each, in turn.
 
-| Connections × pipeline | One worker | Two workers |
+| Gateway | Before | After |
 |---|---|---|
-| 1 × 1 | 7.5, 7.5 → 8.0, 8.3 | 9.1, 8.1 → 5.2, 4.8 |
-| 128 × 1 | 56, 53 → 48, 49 | 51, 51 → 37, 38 |
-| 128 × 16 | 256, 280 → 236, 265 | 182, 210 → 190, 173 |
+| 3 workers that share six cores with the nodes, 1,000 connections | 131 (128 to 132) | 102 (91 to 102) |
+| 8 workers on cores of their own | 240 (236 to 244) | 223 (218 to 228) |
+| The same with 16 connections | 15.8 (15.3 to 16.2) | 13.7 (13.5 to 14.4) |
 
 **What is left.** Nothing orders two gateways, and nothing can. Let gateway A be frozen, while B serves the `GET` and then the result's `SET` and `PUBLISH`. B must answer those, since A may be dead. In one run the caller's `SUBSCRIBE` was sent to A before the `GET`, and is delayed on its way until after the `PUBLISH`. In the other it is sent only after that. All servers see the same in both. So the subscriber either misses the result in the first, or hears an old message in the second, by any length of time. `TestKnownIssueAReadPassesASubscriptionOnAnotherGateway` shows it.
 
-That proof does not cover a caller whose two connections go straight to one node. The same rule could be built there, at the cost above for every direct read and with far more workers. It was not built.
+That proof does not cover a caller whose two connections go straight to one node. The same rule could be built there, at the cost above for every direct read and with far more workers. It was not built, and `TestKnownIssueAReadPassesASubscriptionOnANode` shows the bug.

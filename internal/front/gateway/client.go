@@ -303,7 +303,7 @@ func (c *client) finish() {
 		deadline = host.Never
 	}
 	if c.head != nil {
-		deadline = min(deadline, c.headDue())
+		deadline = min(deadline, c.giveUpAt())
 	}
 	if c.waiting.line != nil {
 		deadline = min(deadline, c.waiting.until)

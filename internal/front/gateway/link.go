@@ -77,6 +77,8 @@ type link struct {
 
 	quietSince host.Instant // 0 while no answer is owed
 	pinged     bool
+	lag        lag
+	pulseAt    host.Instant // or 0
 }
 
 func newLink(a *account, addr string) *link {
@@ -181,7 +183,7 @@ func (l *link) fail(why error) {
 	}
 	l.trouble, a.trouble, l.redialAt, l.redial = why, why, a.now.Add(l.redial), min(max(2*l.redial, firstRedial), longest)
 	followed := l.identified
-	l.identified = false
+	l.identified, l.lag, l.pulseAt = false, lag{}, 0
 	l.socket, l.out, l.up, l.greeted, l.version, l.refollowAt, l.quietSince, l.pinged = nil, outbox{}, false, false, 0, 0, 0, false
 	for i := range a.queues {
 		if q := &a.queues[i]; q.link == l {
@@ -296,6 +298,7 @@ func (l *link) finish() {
 		sendOldestFirst(l.account.waitingFor(l))
 	}
 	l.task.RunBy(l.out.shrink(now))
+	l.takePulse()
 	l.mindSilence(now)
 }
 

@@ -99,9 +99,9 @@ func (q *queue) beginRecall(alike map[uint64]bool) {
 
 // rewindCalmly is rewind for a cause that is no fault.
 func (q *queue) rewindCalmly() {
-	upset := q.upset
+	upset, faultAt := q.upset, q.account.faultAt
 	q.rewind()
-	q.upset = upset
+	q.upset, q.account.faultAt = upset, faultAt
 }
 
 // awaitRoom is called when the head has been refused for a full disk.

@@ -254,7 +254,7 @@ func (c *client) count(text string) {
 // abandon gives up on the oldest requests, for as long as they are due by a time.
 func (c *client) abandon(dueBy host.Instant) {
 	worked := c.worked
-	for c.head != nil && c.head.due <= dueBy && c.headDue() <= dueBy {
+	for c.head != nil && c.head.due <= dueBy && c.giveUpAt() <= dueBy {
 		if r := c.head; r.gather != nil {
 			r.gather.abandon()
 		} else if r.sending != nil {

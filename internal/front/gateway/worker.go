@@ -27,6 +27,8 @@ type worker struct {
 	overload   overload
 	replySizes replySizes
 	heat       heat
+	ownLag     lag
+	faultAt    host.Instant // when a queue last had to send its requests again
 
 	spare    []*request
 	lent     lentOutbox
