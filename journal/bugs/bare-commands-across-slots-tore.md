@@ -6,9 +6,10 @@
 
 **Cause.** By design, a gateway ran these commands, and `DEL`, `UNLINK`, `EXISTS` and `TOUCH`, as one request for each slot.
 
-**Fix.** They run as transactions across partitions. That alone was tried in de699991 and undone, since its tester (a model) found worse than the bug. Each find now has its own fix:
+**Fix.** The reads run as transactions across partitions. **The writes still tear:** two attempts were undone.
+The first, de699991, only made transactions of all six, and its tester (a model) found worse than the bug. The second, a1cc749f, gave each find a fix, and those stay:
 
-| With de699991 | Fix | Now |
+| With de699991 | Fix | With a1cc749f |
 |---|---|---|
 | 50 clients' overlapping `MSET`s: 59 served in 3 s, 59 refused | One that has met another places a stake in each partition, in memory, and borrows only when no older one is in its way (`across/turns.go`). | 819 of 50 keys each, none refused |
 | 190 clients' `MGET`s of ten busy counters: 211 served, 11,692 refused | A read whose keys have changed holds them against writes for its next look. Readers share holds (`ledger/holds.go`). | 12,667, none refused |
@@ -17,14 +18,14 @@
 
 Loans and watches still decide what is right, so a stake or hold may be lost at any time. Borrowing in a fixed order would have taken one sync for each partition.
 
-**Tests.** `TestRandomHistoriesOfTransactionsWithSweepsFlushesAndShortLives`, `TestWritesOfManyOfTheSameKeysTakeTurns`, `TestReadsOfKeysThatKeepChangingDoNotExcludeEachOther` and `TestShortPipelinesOfContendedCommandsEndWithinTheTimeout`. The checker holds the first such command of each pipeline to P10.
+**Tests.** `TestRandomHistoriesOfTransactionsWithSweepsFlushesAndShortLives`, `TestWritesOfManyOfTheSameKeysTakeTurns`, `TestReadsOfKeysThatKeepChangingDoNotExcludeEachOther` and `TestShortPipelinesOfContendedCommandsEndWithinTheTimeout`. The checker holds the first such read of each pipeline to P10.
 
-**What stays.** They still tear past a transaction's limits, and late in a slow pipeline (`TestKnownIssueABareCommandInALongPipelineIsNotAtomic`). Without that exception, 4,000 pairs of `INCR` and `MGET` took 5,098 round trips where 200 are allowed, and go-redis sends such a pipeline again.
+**What stays.** Reads still tear past a transaction's limits, and late in a slow pipeline (`TestKnownIssueABareCommandInALongPipelineIsNotAtomic`). Without that exception, 4,000 pairs of `INCR` and `MGET` took 5,098 round trips where 200 are allowed, and go-redis sends such a pipeline again.
 To send a run of them as one transaction would not do either. Of 1,024 partitions, 64 hold only three `MSET`s of 20 keys. A client that sent them so got 390 a second, against 11,013 in parts.
 
-**Cost.** One run of `valkey-benchmark` each, with three nodes, 1,024 partitions, a gateway and the load on four cores of a busy machine.
+**Cost.** One run of `valkey-benchmark` each, with three nodes, 1,024 partitions, a gateway and the load on four cores of a busy machine. Only the reads still pay it.
 
-| Commands a second | 50838410 | Now |
+| Commands a second | 50838410 | a1cc749f |
 |---|--:|--:|
 | `MGET` of 3 random keys, 1 connection | 2,691 | 1,591 |
 | The same, 50 connections | 33,580 | 15,083 |
@@ -37,4 +38,25 @@ To send a run of them as one transaction would not do either. Of 1,024 partition
 
 The on-sale through a gateway, in three runs each in turn, served 91,096 operations a second (78,264 to 123,849) just before the fix and 95,110 (95,082 to 107,272) with it. That noise could hide a cost of a fifth.
 
-Writes of the same keys take two syncs each, one after another. So 400 connections that all sent that `DEL` got `UNAVAILABLE Overloaded`, and so did 200 on six keys get `UNAVAILABLE` while the disk was slower.
+## Why the writes were undone again
+
+As transactions, writes of the same keys take two syncs each, one after another. So 400 connections that all sent that `DEL` got `UNAVAILABLE Overloaded`, and so did 200 on six keys get `UNAVAILABLE` while the disk was slower.
+A second independent tester (a model) then broke modest loads:
+
+| Load | 50838410 | With atomic writes |
+|---|---|---|
+| 400 connections each send `DEL` of the same three absent keys, three times a second | A median of 2 ms, no error | 935 of 4,050 refused |
+| 200 such connections | | A median of 0.52 s, 17 refused |
+| Those 200, with no pauses | | 169 `UNKNOWN`, in one run |
+| One `DEL` meets a partition that is out, and its connection then reads other keys of its healthy partitions | They are served | Each takes 1.8 s and gets `UNAVAILABLE` |
+| 20 go-redis clients each send one pipeline of 100 × (`BLPOP`, `INCR`, that `DEL`) | 0.47 s, counters at 100 | Timed out and sent again: counters at 265 to 267, and jobs lost |
+
+The last had a second cause, which is fixed: a blocking command restarted its pipeline's time, so that never went back to parts (`TestABlockingPopDoesNotRestartAPipelinesTimeForAtomicReads`).
+`TestKnownIssueABareWriteIsNotAtomic` shows the open bug. A third attempt must pass `TestBareWritesOfTheSameKeysDoNotWaitForEachOther`.
+
+**Left to try.**
+
+- Have a home run all the transactions that wait for the same keys under one loan, so that they share its syncs.
+- Answer a `DEL` of absent keys as a read, which borrows nothing. That alone would not help an `MSET`.
+- Have a connection wait behind a transaction in doubt by key, not by partition.
+- Before these, end the [doubt in which contended transactions are left](surges-over-many-partitions-were-left-in-doubt.md).

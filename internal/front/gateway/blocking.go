@@ -344,7 +344,8 @@ func (p *blockedPop) end() {
 	c := p.client
 	p.waitAgain()
 	c.leaveLine()
-	c.pop, c.busy, c.backlogSince = nil, false, 0
+	c.pop, c.busy = nil, false
+	c.restartBacklog()
 	c.worker.blocked.Add(-1)
 }
 

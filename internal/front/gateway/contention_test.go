@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,15 +23,22 @@ func someKeys(luck *rand.Rand, name, form string, count, of int) func() string {
 }
 
 // contend has so many clients send commands for a second, each after its last reply. None may fail. The result awaits
-// their end, and returns how many were served.
+// their end, and returns how many were served. An MSET or DEL goes in a MULTI, so that it borrows its keys.
 func (w *world) contend(clients int, command func() string) (served func() int) {
 	count, end := 0, w.Now()+time.Second
 	for range clients {
 		c := w.dial()
 		w.clients.Go(func() {
 			for ; w.Now() < end && !w.t.Failed(); count++ {
-				if reply, err := c.send(command()).receive(); err != nil || reply.Kind == '-' {
-					w.t.Errorf("a client got %s and %v", reply, err)
+				commands := []string{command()}
+				if name, _, _ := strings.Cut(commands[0], " "); name == "MSET" || name == "DEL" {
+					commands = inMulti(commands...)
+				}
+				c.send(commands...)
+				for range commands {
+					if reply, err := c.receive(); err != nil || reply.Kind == '-' {
+						w.t.Errorf("a client got %s and %v", reply, err)
+					}
 				}
 			}
 			clients--

@@ -79,7 +79,7 @@ func (a actor) audits() {
 }
 
 func (a actor) overwrites() {
-	a.do([]string{"DEL p q r", "UNLINK r q p", fmt.Sprintf("MSET p %d q %[1]d r %[1]d", a.Uint32())}[min(a.IntN(5), 2)])
+	a.exec([]string{"DEL p q r", "UNLINK r q p", fmt.Sprintf("MSET p %d q %[1]d r %[1]d", a.Uint32())}[min(a.IntN(5), 2)])
 	n := a.numbers("p q r")
 	a.require(n == nil || n[0] == n[1] && n[1] == n[2], "keys that are written together are %v", n)
 	count := a.do("EXISTS p q r")

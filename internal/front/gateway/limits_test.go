@@ -115,8 +115,7 @@ func TestACommandThatEveryNodeWouldRefuseIsRefusedWhole(t *testing.T) {
 func TestAUsersFirstCommandWaitsForTheNodesGrants(t *testing.T) {
 	w, reloadNodes := newSplitWorld(t, "shop all pw")
 	reloadNodes(narrowShop)
-	tooManyForATransaction := "DEL cart:1" + strings.Repeat(" seat:1", 1<<14)
-	w.dial().says("AUTH shop pw", "+OK", tooManyForATransaction, "-NOPERM…")
+	w.dial().says("AUTH shop pw", "+OK", "MSET cart:1 a seat:1 b", "-NOPERM…")
 }
 
 func TestALenderAppliesItsOwnUsers(t *testing.T) {

@@ -40,11 +40,29 @@ type hotSpot struct {
 	queue   *queue
 	write   *request // the client's last there, until it is answered
 	awaited *request // the read that its next write waits for, if that is to one queue
-	// long is the backlogSince of the last long pipeline in which one had to.
+	// long is the pipelineSince of the last long pipeline in which one had to.
 	long   host.Instant
 	credit int // what is left of the last write's creditBytes
-	// crossed is the backlogSince of the last pipeline that has had a crossing which could have been spread (spread.go).
+	// crossed is the pipelineSince of the last pipeline that has had a crossing which could have been spread (spread.go).
 	crossed host.Instant
+	// resumed is when a pipeline last went on after a blocking pop, and began is that one's pipelineSince.
+	resumed, began host.Instant
+}
+
+// pipelineSince is backlogSince, but a blocking pop does not restart it, as it does not restart the client's own timeout.
+func (c *client) pipelineSince() host.Instant {
+	if c.backlogSince == c.hot.resumed {
+		return c.hot.began
+	}
+	return c.backlogSince
+}
+
+// restartBacklog gives the commands behind a blocking pop their whole timeout.
+func (c *client) restartBacklog() {
+	began := c.pipelineSince()
+	if c.backlogSince = 0; began != 0 && c.Socket.Buffered() > 0 {
+		c.hot.began, c.hot.resumed, c.backlogSince = began, c.worker.now, c.worker.now
+	}
 }
 
 // awaitsReads reports whether a write to a queue must wait, and if so holds the client's input.
@@ -120,8 +138,8 @@ func (c *client) numberReads(q *queue) bool {
 
 // holdFor is called for each write, with a read that it must wait for or nil, and reports whether there is one.
 func (c *client) holdFor(read *request) bool {
-	if c.hot.credit = creditBytes; read != nil && c.worker.now.Sub(c.backlogSince) >= longPipelineTime {
-		c.hot.long = c.backlogSince
+	if c.hot.credit = creditBytes; read != nil && c.worker.now.Sub(c.pipelineSince()) >= longPipelineTime {
+		c.hot.long = c.pipelineSince()
 	}
 	return c.waitFor(read)
 }
@@ -129,7 +147,7 @@ func (c *client) holdFor(read *request) bool {
 // paysForRead reports whether the next read may be numbered, and if so charges for it. hot says that it is one on a hot key.
 func (c *client) paysForRead(hot bool) bool {
 	bytes := max(c.replyBytes, requestBytes)
-	if long := c.hot.long != 0 && c.hot.long == c.backlogSince; !hot && !long || bytes > c.hot.credit {
+	if long := c.hot.long != 0 && c.hot.long == c.pipelineSince(); !hot && !long || bytes > c.hot.credit {
 		return false
 	}
 	c.hot.credit -= bytes

@@ -14,9 +14,11 @@ const (
 	errReplyTooLong  = "ERR the reply would be larger than 64 MiB"
 )
 
-// A command such as MGET or DEL is a crossing like any other, if it can be. Otherwise it is spread: it runs as one request
+// A read such as MGET is a crossing like any other, if it can be. Otherwise it is spread: it runs as one request
 // for each slot. That is so at format level 3, in a node that forwards, beside a node of v0.4.0, whose transactions make
 // values travel and take no turns, and past these limits or that on partitions.
+//
+// A write such as DEL is always spread. As crossings, those of the same keys would take two syncs each, one at a time.
 const maxAtomicKeys, maxAtomicBytes = 16 << 10, 16 << 20
 
 // spreads reports whether a command's keys are in several slots, and it treats each by itself.
@@ -24,7 +26,7 @@ func (st *step) spreads() bool { return st.badKeys == command.ErrTextCrossSlot &
 
 // mustSpread reports whether such a command cannot be a crossing.
 func (c *client) mustSpread(st *step) bool {
-	if len(st.args)-1 > maxAtomicKeys*st.spec.Stride() || len(st.text) > maxAtomicBytes || c.hasCrossedForLong() || c.account.hasOldNode() {
+	if st.spec.Write || len(st.args)-1 > maxAtomicKeys || len(st.text) > maxAtomicBytes || c.hasCrossedForLong() || c.account.hasOldNode() {
 		return true
 	}
 	_, why := c.spanOf(st)
@@ -35,13 +37,13 @@ func (c *client) mustSpread(st *step) bool {
 // partition run one at a time, and some clients give a whole pipeline one timeout and then send it again (order.go).
 // The last to start may yet take the gateway's whole timeout.
 func (c *client) hasCrossedForLong() bool {
-	return c.hot.crossed == c.backlogSince && c.worker.now.Sub(c.backlogSince) >= c.worker.cfg.Timeout/8
+	return c.hot.crossed == c.pipelineSince() && c.worker.now.Sub(c.pipelineSince()) >= c.worker.cfg.Timeout/8
 }
 
 // noteBareCrossing is given each command that starts as a crossing.
 func (c *client) noteBareCrossing(st *step) {
 	if st.spreads() && c.Socket.Buffered() > len(st.text) {
-		c.hot.crossed = c.backlogSince
+		c.hot.crossed = c.pipelineSince()
 	}
 }
 

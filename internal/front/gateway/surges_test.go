@@ -11,8 +11,11 @@ import (
 
 func TestASurgeOverManyPartitionsLeavesNoWriteInDoubt(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct{ clients, keys, bytes int }{
-		"crossings": {300, 2, 150_000}, "too wide to cross": {300, 100, 3000}, "light writes": {2500, 1, 30_000},
+	for name, c := range map[string]struct {
+		command              string
+		clients, keys, bytes int
+	}{
+		"crossings": {"MSETNX", 300, 2, 150_000}, "in parts": {"MSET", 300, 100, 3000}, "light writes": {"MSET", 2500, 1, 30_000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, gateway.Config{RefuseAfter: gateway.DefaultRefuseAfter})
@@ -31,13 +34,14 @@ func TestASurgeOverManyPartitionsLeavesNoWriteInDoubt(t *testing.T) {
 			}
 			for i, conn := range crowd {
 				w.clients.Go(func() {
-					reply, _ := conn.send(numbered("MSET", fmt.Sprint(" page", i, ":%d ", value), c.keys)).receive()
+					reply, _ := conn.send(numbered(c.command, fmt.Sprint(" page", i, ":%d ", value), c.keys)).receive()
 					code, _, _ := strings.Cut(reply.Text, " ")
 					replies[code]++
 					left--
 				})
 			}
-			if w.await(func() bool { return left == 0 }); replies["OK"] == 0 || replies["OK"]+replies["UNAVAILABLE"] != c.clients {
+			done := map[string]string{"MSET": "OK", "MSETNX": "1"}[c.command]
+			if w.await(func() bool { return left == 0 }); replies[done] == 0 || replies[done]+replies["UNAVAILABLE"] != c.clients {
 				t.Errorf("they got %v", replies)
 			}
 		})

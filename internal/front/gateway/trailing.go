@@ -224,7 +224,7 @@ func (q *queue) setNumber(r *request, number uint64) {
 // sparesTrail reports that a read of several slots is to have no numbers, which would break the trail. Writes then wait
 // for it, so that ends before a long pipeline could time out.
 func (c *client) sparesTrail() bool {
-	return c.trailing.trail.Whole() && c.worker.now.Sub(c.backlogSince) < c.worker.cfg.Timeout/4
+	return c.trailing.trail.Whole() && c.worker.now.Sub(c.pipelineSince()) < c.worker.cfg.Timeout/4
 }
 
 // advanceTrail comes after a round's replies are written.

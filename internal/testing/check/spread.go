@@ -16,6 +16,11 @@ func spansSlots(c *call) bool {
 	return c.Relayed && single[name] != "" && (len(c.args()) > 2 || single[name] != name)
 }
 
+// readsAcrossSlots reports whether a call is a bare read, which may be a crossing even where it need not be.
+func readsAcrossSlots(c *call) bool {
+	return spansSlots(c) && (c.args()[0] == "MGET" || c.args()[0] == "EXISTS")
+}
+
 // markedParts is called once for each such call.
 func (k *checker) markedParts(c *call) []*call {
 	if c.Crosses = c.Atomic; c.Crosses {

@@ -112,9 +112,9 @@ func (c *conn) send(requests ...request) {
 	}
 }
 
-// isBare reports whether a call is a command that a gateway may run in parts, unless it is its pipeline's first.
-func isBare(call *check.Event) bool {
-	return slices.Contains([]string{"MGET", "MSET", "DEL", "UNLINK", "EXISTS", "TOUCH"}, call.Commands[0][0])
+// isBareRead reports whether a call is a read that a gateway may run in parts, unless it is its pipeline's first.
+func isBareRead(call *check.Event) bool {
+	return slices.Contains([]string{"MGET", "EXISTS", "TOUCH"}, call.Commands[0][0])
 }
 
 // receive returns a call for each request sent. Idle says that the caller has let the replies wait.
@@ -135,7 +135,7 @@ func (c *conn) receive(idle bool) []check.Event {
 		}
 		if call.Kind == check.KindCall {
 			call.Got, call.Idle = c.w.record.Now(), idle
-			if isBare(call) {
+			if isBareRead(call) {
 				call.Atomic, nextIsAtomic = nextIsAtomic, false
 			}
 			if c.w.config.Shared && call.Commands[0][0] == "CHANGES.READ" {
