@@ -8,12 +8,15 @@ import (
 
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/testing/known"
 )
 
 var everyCopyNeeded = admin.Init{Nodes: 5, Partitions: 1, Copies: 3, MinCopies: 3}
 
 // loseANeededCopy kills a replica of a partition whose fills start with a snapshot, and returns once a spare is chosen.
-func (c *cluster) loseANeededCopy() (active, spare *server) {
+func (c *cluster) loseANeededCopy() (active, spare *server) { return c.loseACopy(roleLimit) }
+
+func (c *cluster) loseACopy(spareWithin time.Duration) (active, spare *server) {
 	active = c.activeFor("k")
 	k := c.call(active)
 	for i := range 120 {
@@ -23,7 +26,7 @@ func (c *cluster) loseANeededCopy() (active, spare *server) {
 	e := c.latest.Entries[0]
 	replica := c.serverOf(e.Set[(slices.Index(e.Set, e.Active)+1)%len(e.Set)].Node)
 	kill(c, replica)
-	c.expect(c.await("a spare", roleLimit, func() bool { return len(c.latest.Entries[0].Pending) > 0 }))
+	c.expect(c.await("a spare", spareWithin, func() bool { return len(c.latest.Entries[0].Pending) > 0 }))
 	if pending := c.latest.Entries[0].Pending; len(pending) > 0 {
 		return active, c.serverOf(pending[0])
 	}
@@ -69,5 +72,19 @@ func TestAFillThatIsOnlySlowIsLeftAlone(t *testing.T) {
 		if took, epochs := c.world.Now()-began, c.latest.Entries[0].Epoch-epoch; took < 6*time.Second || epochs != 1 {
 			c.violate("the fill took %v and %d epochs", took, epochs)
 		}
+	})
+}
+
+// journal/bugs/stuck-fill-kept-a-partition-out.md
+func TestKnownIssueAPartitionThatServesWaitsForAFillThatHangs(t *testing.T) {
+	playDisaster(t, admin.Init{Nodes: 5, Partitions: 1, Copies: 3, MinCopies: 2}, func(c *cluster) {
+		_, spare := c.loseACopy(time.Minute)
+		defer spare.ail("its folder's syncs hang")()
+		spare.Disk().FolderSyncLatency = 15 * time.Second
+		c.expect(c.pass(10 * time.Second))
+		copies := len(c.latest.Entries[0].Set)
+		known.Issue(t, copies < 3, "after 10 s it has %d copies, beside an idle node", copies)
+		spare.Disk().FolderSyncLatency = 0
+		c.expect(c.pass(15 * time.Second))
 	})
 }
