@@ -177,3 +177,34 @@ func TestImportReplacesNothingWithASourceThatIsFlushedBeforeItsSnapshot(t *testi
 		t.Error("the last copy is gone")
 	}
 }
+
+func TestImportReplacesNothingWithASourceThatHasLostAllItsKeysSinceItWasAsked(t *testing.T) {
+	m := newMove(t)
+	s, app := m.source("--repl-diskless-sync-delay", "600"), m.baton(0)
+	m.do(s.client, "SET cart 1")
+	m.do(app, "SET cart 1")
+	importing := m.start("import", "--replace", "--until", "now", s.url)
+	soon(t, "it to ask for a snapshot", func() bool { return strings.Contains(s.client.Info(m.ctx, "replication").Val(), "wait_bgsave") })
+	m.do(s.client, "FLUSHALL", "CONFIG RESETSTAT", "CONFIG SET repl-diskless-sync-delay 0")
+	importing.fails("has none")
+	if app.Get(m.ctx, "cart").Val() != "1" {
+		t.Error("the last copy is gone")
+	}
+}
+
+func TestImportLoadsEverySnapshotOnceItHasDeletedTheOldKeys(t *testing.T) {
+	const keys = 100_000
+	m := newMove(t)
+	cluster, sharded := m.startRedisCluster(1)
+	app := m.baton(0)
+	m.fill(sharded, "{"+keyOn(0, 3)+"}", keys, 1)
+	m.do(sharded, "SET "+keyOn(1, 3)+" 1")
+	m.do(app, "SET old 1")
+	importing := m.start("import", "--replace", "redis://baton@"+cluster.Servers[0].Addr)
+	soon(t, "the old key to go", func() bool { return app.Exists(m.ctx, "old").Val() == 0 })
+	m.do(cluster.Clients[1], "FLUSHALL")
+	importing.fails("flushed")
+	if got := app.DBSize(m.ctx).Val(); got != keys+1 {
+		t.Errorf("the cluster has %d keys", got)
+	}
+}

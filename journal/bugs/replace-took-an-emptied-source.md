@@ -9,6 +9,7 @@
 **Fix.** Until the old keys are replaced, a link to another run of a server stops the import. A file named `*.base.rdb` is refused.
 
 A later tester (a model) got the same loss from a `FLUSHALL`, which leaves the run id as it is and need not break the link. So the import also compares the counts of flushes, at each link and once the snapshot has come.
+The next got past that with `CONFIG RESETSTAT`, and by following an empty server for a moment. So an empty snapshot from a server that had keys stops it too, whatever the cause. One that has been emptied in those ways and written to again still passes.
 
 **Test.** `TestImportReplacesNothingWithASourceThatIsFlushedBeforeItsSnapshot`, `TestImportReplacesNothingWithASourceThatHasRestarted`, and a case of `TestImportFromFiles`.
 

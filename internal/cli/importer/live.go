@@ -49,18 +49,25 @@ func (j *job) replicate(stop context.Context) error {
 	w := &watcher{job: j, keys: primaries.Keys()}
 	marks, warnings := new(marks), &warnings{log: j.Log}
 	for _, p := range primaries {
-		w.shards = append(w.shards, &shard{job: j, slots: p.Slots, marks: marks, warnings: warnings, replacement: replacing, primary: p})
+		w.shards = append(w.shards, &shard{
+			job: j, slots: p.Slots, marks: marks, warnings: warnings, primary: p,
+			replacement: replacing, hadKeys: redisio.Primaries{p}.Keys() > 0, endLoad: replacing.addLoad(),
+		})
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, s := range w.shards {
-		group.Go(func() error { return s.run(ctx) })
+		group.Go(func() error {
+			err := s.run(ctx)
+			s.endLoad()
+			return replacing.holdBack(err)
+		})
 	}
 	group.Go(func() error {
 		err := w.run(ctx, stop)
 		if err == nil { // else the group stops the shards, once it has taken this error for the first
 			cancel()
 		}
-		return err
+		return replacing.holdBack(err)
 	})
 	return group.Wait()
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 
 	"example.com/baton/internal/cli/redisio"
@@ -45,12 +46,41 @@ func (j *job) deleteOldKeys(ctx context.Context) error {
 type replacement struct {
 	awaited atomic.Int64
 	done    chan struct{}
+	decide  sync.Once // whether they are deleted
+	deletes bool
+	failure error // of that
+	loads   sync.WaitGroup
 }
 
 func newReplacement(shards int) *replacement {
 	r := &replacement{done: make(chan struct{})}
 	r.awaited.Store(int64(shards))
 	return r
+}
+
+// addLoad returns what a shard calls once it has loaded its snapshot, or cannot.
+func (r *replacement) addLoad() (end func()) {
+	if r == nil {
+		return func() {}
+	}
+	r.loads.Add(1)
+	return sync.OnceFunc(r.loads.Done)
+}
+
+// mayDelete reports false if the import has failed first.
+func (r *replacement) mayDelete() bool {
+	r.decide.Do(func() { r.deletes = true })
+	return r.deletes
+}
+
+// holdBack returns an error when it may end the import. Once the old keys go, the snapshots may be the last copy.
+func (r *replacement) holdBack(err error) error {
+	if r != nil && err != nil {
+		if r.decide.Do(func() {}); r.deletes {
+			r.loads.Wait()
+		}
+	}
+	return err
 }
 
 // emptyings changes whenever a server may have lost all its keys.
@@ -90,23 +120,26 @@ func (s *shard) receive(ctx context.Context, link io.Reader, held *spool) (sent,
 		return sent, sent, nil
 	}
 	sent = rdb.NewFile(io.TeeReader(link, held))
-	if _, err := checkSnapshot(sent); err != nil {
+	keys, err := checkSnapshot(sent)
+	if err != nil {
 		return nil, nil, err
 	}
 	if err := s.checkNotEmptied(); err != nil {
 		return nil, nil, err
 	}
+	if keys == 0 && s.hadKeys {
+		return nil, nil, s.keep("it had keys when it was first asked, but its snapshot has none")
+	}
 	_ = held.add(nil, io.EOF)
-	if s.replacement.awaited.Add(-1) == 0 {
-		if err := s.deleteOldKeys(ctx); err != nil {
-			return nil, nil, err
-		}
-		close(s.replacement.done)
+	r := s.replacement
+	if r.awaited.Add(-1) == 0 && r.mayDelete() {
+		r.failure = s.deleteOldKeys(ctx)
+		close(r.done)
 	}
 	select {
-	case <-s.replacement.done:
+	case <-r.done:
 		s.replacement = nil
-		return sent, rdb.NewFile(held), nil
+		return sent, rdb.NewFile(held), r.failure
 	case <-ctx.Done():
 		return nil, nil, ctx.Err()
 	}

@@ -41,6 +41,8 @@ type shard struct {
 	database    int    // that the stream has selected
 	written     map[int]bool
 	replacement *replacement // nil unless the cluster still has its old keys
+	hadKeys     bool         // at the start
+	endLoad     func()       // see addLoad
 	atFirst     emptyings    // of the server that was first asked to replace them
 	transaction *transaction // nil outside one
 	stale       staleKeys
@@ -146,6 +148,7 @@ func (s *shard) follow(ctx, linking context.Context, p redisio.Primary) (err err
 		if stream, err = s.loadSnapshot(ctx, in, p.Addr); err != nil {
 			return err
 		}
+		s.endLoad()
 		s.streamID, s.offset, s.lastWrite, s.deletions, s.transaction = words[1], offset, offset, deletions{}, nil
 	case len(words) == 2 && words[0] == "+CONTINUE" && s.streamID != "":
 		s.stale.rewind(s.offset)
