@@ -18,8 +18,9 @@ import (
 // object, or a disk may have damaged it, and no later mark of that set could then be restored.
 type audit struct {
 	store objects.Store
-	known map[markName]needs // so that each mark is read once
+	known map[markName]needs // so that a round need not read every mark
 	loss  atomic.Pointer[lostSet]
+	round int64
 	next  int // the object whose bytes are read next
 }
 
@@ -67,22 +68,9 @@ func (u *audit) check(ctx context.Context, last *link) error {
 	if err != nil {
 		return err
 	}
-	for n := range u.known {
-		if n.Number < last.From {
-			delete(u.known, n)
-		}
-	}
-	var marks []string
-	var bundles []bundle
-	for n := last.Name; n.Number >= last.From; n = u.known[n].previous {
-		if _, read := u.known[n]; !read {
-			l, err := readLink(ctx, u.store, n)
-			if err != nil {
-				return err
-			}
-			u.known[n] = needs{l.Previous, l.Stretch.Bundles}
-		}
-		marks, bundles = append(marks, n.String()), append(bundles, u.known[n].bundles...)
+	marks, bundles, err := u.walk(ctx, last)
+	if err != nil {
+		return err
 	}
 	if err := u.checkFrom(ctx, marksFolder, last.From, marks); err != nil {
 		return err
@@ -97,6 +85,31 @@ func (u *audit) check(ctx context.Context, last *link) error {
 	}
 	slices.Reverse(bundles) // so that new ones come last
 	return u.checkSomeDigests(ctx, bundles)
+}
+
+// auditMarks is about how many marks are read again in each round.
+const auditMarks = 1024
+
+// walk lists the marks and bundles that a mark needs.
+func (u *audit) walk(ctx context.Context, last *link) (marks []string, bundles []bundle, _ error) {
+	for n := range u.known {
+		if n.Number < last.From {
+			delete(u.known, n)
+		}
+	}
+	u.round++
+	rounds := (last.Name.Number-last.From)/auditMarks + 1
+	for n := last.Name; n.Number >= last.From; n = u.known[n].previous {
+		if _, read := u.known[n]; !read || n.Number%rounds == u.round%rounds {
+			l, err := readLink(ctx, u.store, n)
+			if err != nil {
+				return nil, nil, err
+			}
+			u.known[n] = needs{l.Previous, l.Stretch.Bundles}
+		}
+		marks, bundles = append(marks, n.String()), append(bundles, u.known[n].bundles...)
+	}
+	return marks, bundles, nil
 }
 
 // auditBytes is about how much is read in each round, since a bucket charges for that.
