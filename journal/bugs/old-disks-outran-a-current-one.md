@@ -10,4 +10,4 @@
 
 **Test.** `TestARecoveryWaitsForAMemberThatIsLoading`.
 
-**Cost.** After a restart of a whole set, a partition serves once its slowest copy is loaded, and not its second. That was not timed.
+**Cost.** After a restart of a whole set, a partition serves once its slowest copy is loaded, and not its second. An independent tester (a model) gave one node of five 200 ms for each read of a snapshot. The longest outage was 17 and 18 s in two runs, against 3.5 s at 50838410.
