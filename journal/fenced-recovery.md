@@ -98,7 +98,7 @@ In that seed a new line raised the level without waiting for the node. A set tha
 **No design can be sure of stopping it.** Until a node stamps, it may go back to v0.3.0. Say that one node stamps and dies before it tells any other, the set goes back, gets its roles again, and is then cut off.
 That release serves for as long as its set is whole, and no message reaches it. If the rest then lose their maps, they see just what they would if the set had died, and must be able to recover.
 A step before the stamp, in which all limit their permits, would only narrow this, and would stop the newer nodes of a cluster that then went back. It was not built.
-A second reader checked this proof, and its premise on v0.3.0 itself: a set of three among seven nodes took a write 20 s after the other four were frozen. It covers only sets that could have gone back. One that runs the new program is unfenced by choice.
+A second reader checked this proof, and its premise on v0.3.0 itself: a set of three among seven nodes took a write 20 s after the other four were frozen. It covers only sets that have gone back. For one that runs the new program, [a fix has been built and measured](bugs/limit-a-set-that-missed-the-upgrade.md), but is not in the program yet.
 
 What could be mended is what `recover` says. It went by the cluster's level, so a second run, which found that raised, no longer had the operator stop anything.
 The map now marks the nodes that a raise did not wait for, until they return, and `recover` names them. When they return, they set their writes aside.
