@@ -18,7 +18,6 @@ import (
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/testing/testcluster"
-	"example.com/baton/internal/testing/testcluster/wire"
 	"example.com/baton/internal/testing/upgrade"
 )
 
@@ -191,15 +190,9 @@ func TestTheOldestReleaseIsRefusedOnceTheUpgradeIsFinished(t *testing.T) {
 	})
 	op.refuses("nothing was changed", "upgrade", "--finish")
 
-	// A later report in its name lets the finish meet its links, as it would those of a gateway that has yet to report.
-	report := op.status().Gateways[0]
-	report.MaxLevel, report.Uptime = format.Latest, report.Uptime+1
-	reporter := wire.Dial(t, c.Node(0).Addr, 2)
-	op.await("nothing is left", func(s *admin.Status) bool {
-		reporter.Want("+…", "BATON", "GATEWAY", string(succeeds(json.Marshal(report))(t)))
-		return len(s.Upgrade.Left) == 0
-	})
-	op.cli("upgrade", "--finish")
+	// Passing over it lets the finish meet its links, as it would those of a gateway that has yet to report.
+	host, _, _ := strings.Cut(op.status().Gateways[0].Name, ":")
+	op.cli("upgrade", "--finish", "--despite", host)
 	noError(t, c.WaitSettled(ctx))
 	g.Thaw()
 	logs := func(n *testcluster.Node, text string) {
