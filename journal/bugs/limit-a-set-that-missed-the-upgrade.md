@@ -32,3 +32,5 @@ Until the upgrade is finished, each node also asks each voter every 2 s. That wo
 
 **What it leaves.** A set whose members all run released programs is still unfenced, so `recover` must go on naming the nodes that missed the raise.
 At level 3 a change of voters is no fence, so a node that misses one could go on asking the old voters. That was not tried, and is the first thing to test.
+
+The code that was not kept is [a patch](../patches/permits-at-level-3.patch).

@@ -33,3 +33,5 @@ All nodes and the load shared four cores, so this mostly shows the work of the p
 
 **Why it stays.** A fix exists, and was left out for its cost and for want of an independent test. Above six nodes it slows every write, and a second without half the voters leaves writes in doubt, where a permit now bridges up to ten.
 Reads would still be stale for the rest of the permit, unless they paid the same.
+
+The code that was not kept is [a patch](../patches/poll-for-each-batch.patch).

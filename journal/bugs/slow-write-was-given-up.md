@@ -15,3 +15,5 @@
 **What is left.** A slow node or link still leaves other writes in doubt, among them scripts and transactions that pop, and a pop whose link completes no answer before its timeout. `TestKnownIssueAWriteThatIsOnlySlowIsLeftInDoubt` shows it.
 
 **What was tried.** A build awaited all those too. A starved node then gave no `UNKNOWN` in 12 s, against 38,717, in one run each. But its slowest pipeline took 8.3 s, against 3.8, and 2 of 100 simulator seeds broke `P8 prompt`. With transactions across partitions, and after faults, 6 or 7 of 40 did. No gateway can keep both promises: once a write has left and no answer has come by the timeout, a run in which it was applied looks like one in which it was not.
+
+The code that was not kept is [a patch](../patches/await-slow-writes.patch).
