@@ -30,7 +30,7 @@ func TestANodeThatKeepsFreezingLosesItsRolesUnderOverload(t *testing.T) {
 }
 
 func TestNoActiveUsesASlowLinkUntilItRecovers(t *testing.T) {
-	for _, nodes := range []int{3, 5} {
+	for _, nodes := range []int{4, 5} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			f, controller, a := busy(t, nodes)
 			b := f.nodes[slices.IndexFunc(f.nodes, func(n *fleetNode) bool { return n != a && n != controller })]
@@ -57,6 +57,9 @@ func TestASlowLinkIsUsedOnceNoOtherIsLeft(t *testing.T) {
 	f.run(time.Second)
 	f.world.Slow(a.machine, b.machine, 55*ms, 0)
 	f.run(3 * time.Second)
+	if slices.ContainsFunc(a.Map().Entries, func(e *partmap.Entry) bool { return e.Epoch != 0 && len(e.Set) < 3 }) {
+		t.Error("a copy was dropped, though no node can replace it")
+	}
 	f.lose("the third node", func(n *fleetNode) bool { return n != a && n != b })
 }
 

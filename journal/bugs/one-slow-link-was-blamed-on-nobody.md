@@ -13,3 +13,5 @@
 **Cost.** As at a cut, those partitions are a copy short until the link recovers, or a spare stands in. Several slow links are still left alone.
 
 **Still open.** A node whose workers alone are starved keeps its roles: `TestKnownIssueANodeWhoseWorkersAloneAreStarvedKeepsItsRoles`. We tried counting how long a write has waited for a peer as that peer's delay. The node was dropped, but looked well once nothing waited for it, and so had eight epochs in 10 s. Roles also moved when all disks were slow. A node would have to measure its workers' wait for a core apart from their work, and heartbeats have no field for that.
+
+An independent tester (a model) killed a third node beside such a link. With three nodes that cost over 3 s and gave `UNKNOWN`, since no spare had replaced the dropped copies. So a cluster with no node to spare keeps its slow link (`TestASlowLinkIsUsedOnceNoOtherIsLeft`).

@@ -17,3 +17,5 @@
 **What was tried.** A build awaited all those too. A starved node then gave no `UNKNOWN` in 12 s, against 38,717, in one run each. But its slowest pipeline took 8.3 s, against 3.8, and 2 of 100 simulator seeds broke `P8 prompt`. With transactions across partitions, and after faults, 6 or 7 of 40 did. No gateway can keep both promises: once a write has left and no answer has come by the timeout, a run in which it was applied looks like one in which it was not.
 
 The code that was not kept is [a patch](../patches/await-slow-writes.patch).
+
+What was kept breaks `P8 prompt` too, more rarely. At eb9cd505, 2 of 900 seeds answered a pop up to 150 ms late, at a timeout of 200 ms: 8400014 of `transactions` and 8400127 of `sweeps`. The rule is unchanged. The fix stays, since a lost element is the worse bug.

@@ -6,7 +6,7 @@ import (
 )
 
 // cutSlowLink counts a link as cut if each of its ends finds the other slow, and no node finds anything else wrong.
-// Every write over it would wait for as long as that lasted. Beside any other trouble it stays in use, since
+// Every write over it would wait for as long as that lasted. Beside any other trouble, or with no spare, it stays in use, since
 // partitions may need the copy at its far end.
 func (d *draft) cutSlowLink() {
 	var links [][2]partmap.NodeID
@@ -22,7 +22,7 @@ func (d *draft) cutSlowLink() {
 			links = append(links, [2]partmap.NodeID{n.ID, l.Node})
 		}
 	}
-	if len(links) != 2 || links[0] != [2]partmap.NodeID{links[1][1], links[1][0]} || d.m.Copies == d.m.MinCopies {
+	if len(links) != 2 || links[0] != [2]partmap.NodeID{links[1][1], links[1][0]} || d.m.Copies == d.m.MinCopies || len(d.m.Nodes) <= d.m.Copies {
 		return
 	}
 	for _, l := range links {
