@@ -22,11 +22,10 @@ func (c *client) awaitsChannels(spec *command.Spec) bool {
 	if c.account.queues == nil {
 		return c.waitsInTime()
 	}
-	waits := !spec.Publishes() && c.waitFor(c.unanswered())
-	if !waits && changesSubscriptions(spec) {
+	if changesSubscriptions(spec) {
 		c.extendRun()
 	}
-	return waits
+	return !spec.Publishes() && c.waitFor(c.unanswered())
 }
 
 func (c *client) performOnChannels(st *step) {

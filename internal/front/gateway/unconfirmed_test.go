@@ -186,3 +186,13 @@ func TestAMassOfSubscriptionsHoldsUpNoReadOfAnotherName(t *testing.T) {
 	w.pass(ms)
 	w.takesAtMost(50*ms, func() { caller.says("GET {a}result0", "_", "GET {a}result1", "_") })
 }
+
+func TestAReadFollowsASubscriptionThatIsBehindAnUnansweredCommand(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	w.ShortIO = 0
+	caller, sub, far := w.dial(), w.dial(), w.keyApartFrom("a")
+	w.Slow(w.front, w.active(far), 100*ms, 0)
+	sub.send("SET "+far+" 1", "SUBSCRIBE a")
+	w.pass(ms)
+	caller.says("GET a", "_", "PUBLISH a 42", ":1")
+}
