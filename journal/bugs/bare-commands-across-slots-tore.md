@@ -18,6 +18,9 @@ The first, de699991, only made transactions of all six, and its tester (a model)
 
 Loans and watches still decide what is right, so a stake or hold may be lost at any time. Borrowing in a fixed order would have taken one sync for each partition.
 
+A later tester (a model) got `UNAVAILABLE` for 2 of 33 `MGET`s of 60 MB whose keys were being written. Such a read outlasted its holds, and sent all its values for each of five looks.
+One of over 4 MiB whose look took that long now borrows its keys next, so writes and other reads of them wait for it (`TestAReadTooLargeForItsHoldsIsServedWhileItsKeysChange`).
+
 **Tests.** `TestRandomHistoriesOfTransactionsWithSweepsFlushesAndShortLives`, `TestWritesOfManyOfTheSameKeysTakeTurns`, `TestReadsOfKeysThatKeepChangingDoNotExcludeEachOther` and `TestShortPipelinesOfContendedCommandsEndWithinTheTimeout`. The checker holds the first such read of each pipeline to P10.
 
 **What stays.** Reads still tear past a transaction's limits, and late in a slow pipeline (`TestKnownIssueABareCommandInALongPipelineIsNotAtomic`). Without that exception, 4,000 pairs of `INCR` and `MGET` took 5,098 round trips where 200 are allowed, and go-redis sends such a pipeline again.

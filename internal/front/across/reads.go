@@ -28,6 +28,9 @@ import (
 // maxLooks is how often a read may find its keys changed before it borrows them.
 const maxLooks = 5
 
+// largeReadBytes tells a read that is slow by its size from one that is slow in an overload, where loans would add to that.
+const largeReadBytes = 4 << 20
+
 // lookName is what a confirmation calls a look.
 type lookName struct {
 	attempt record.Attempt
@@ -189,6 +192,14 @@ func (t *transaction) awaitConfirmations() (done bool) {
 		t.endAttempt(false)
 		return t.answer(once.Rehome, appendRehome(nil, resp.Slot(busy[0].keys[0]))[1:])
 	}
-	t.looksLeft, t.holds = t.looksLeft-1, true
+	if t.looksLeft, t.holds = t.looksLeft-1, true; t.outlastsHolds() {
+		t.looksLeft = 0
+	}
 	return t.tryAgain(nil)
+}
+
+// outlastsHolds reports that writes would break the holds of another look, whose values would then travel in vain.
+func (t *transaction) outlastsHolds() bool {
+	a := t.attempt
+	return a.bytes > largeReadBytes && t.office.clockMs()-a.loans[0].askedMs >= ledger.HoldPatience.Milliseconds()
 }

@@ -119,3 +119,29 @@ func TestThoseWhoWaitForTheirTurnsOutlastAFault(t *testing.T) {
 		})
 	}
 }
+
+func TestAReadTooLargeForItsHoldsIsServedWhileItsKeysChange(t *testing.T) {
+	const keys = 24
+	w, luck := newWorld(t, gateway.Config{}), rand.New(rand.NewPCG(1, 0))
+	c := w.dial()
+	for i := range keys {
+		c.says(fmt.Sprintf("SETRANGE k%d 499999 x", i), ":500000")
+	}
+	for i, m := range w.machines {
+		w.Slow(m, w.machines[(i+1)%3], 15*ms, 0)
+	}
+	done, write := false, someKeys(luck, "SETRANGE", " k%d 0 y", 1, keys)
+	for range 8 {
+		writer := w.dial()
+		w.clients.Go(func() {
+			for !done {
+				_, err := writer.send(write()).receive()
+				done = done || err != nil
+			}
+		})
+	}
+	if reply := c.send(numbered("MGET", " k%d", keys)).next(); len(reply.Parts) != keys {
+		t.Errorf("it got %.100s", reply)
+	}
+	done = true
+}

@@ -15,8 +15,8 @@ import (
 // for an older read, and none is in a circle. When the last hold has ended, the writes have the partition for a while.
 
 const (
-	// holdPatience is how long writes wait before they break the holds.
-	holdPatience = 200 * time.Millisecond
+	// HoldPatience is how long writes wait before they break the holds.
+	HoldPatience = 200 * time.Millisecond
 	// Their turn then lasts a quarter as long as they have waited, and at least leastWritesTurn.
 	leastWritesTurn = time.Millisecond
 )
@@ -33,7 +33,7 @@ func (h *holds) await(w loop.Waker) (until host.Instant) {
 	if !slices.Contains(h.waiters, w) {
 		h.waiters = append(h.waiters, w)
 	}
-	return h.awaitedAt.Add(holdPatience)
+	return h.awaitedAt.Add(HoldPatience)
 }
 
 // Hold places a stake that holds its keys, and returns 0. If it is the writes' turn, it returns when to try again at the latest.
@@ -68,7 +68,7 @@ func (ls *Locks) endHold(s *Stake, now host.Instant) {
 }
 
 func (ls *Locks) breakStaleHolds(now host.Instant) {
-	if at := ls.holds.awaitedAt; at != 0 && now >= at.Add(holdPatience) {
+	if at := ls.holds.awaitedAt; at != 0 && now >= at.Add(HoldPatience) {
 		for _, s := range ls.stakes.byAge {
 			ls.endHold(s, now)
 		}
