@@ -44,4 +44,4 @@ The old poll also took one round for all of a worker's sockets, though a round t
 
 That proof does not cover a caller whose two connections go straight to one node. The same rule could be built there, at the cost above for every direct read and with far more workers. It was not built, and `TestKnownIssueAReadPassesASubscriptionOnANode` shows the bug.
 
-**Third fix.** An independent tester (a model) showed that a read passed a subscription which was pipelined behind a `SET`, since that was listed only once the `SET` was answered. It is now listed at once (`TestAReadFollowsASubscriptionThatIsBehindAnUnansweredCommand`). Two more of its finds are open, with no attempt: a subscription behind a read that is waiting for its own poll, and one on a connection that has yet to reach a worker.
+**Third fix.** An independent tester (a model) showed that a read passed a subscription which was pipelined behind a `SET`, since that was listed only once the `SET` was answered. It is now listed at once (`TestAReadFollowsASubscriptionThatIsBehindAnUnansweredCommand`). So the read also waits for a slow script that is ahead of the subscription, for up to the timeout. Two more of its finds are open, with no attempt: a subscription behind a read that is waiting for its own poll, and one on a connection that has yet to reach a worker.
