@@ -47,3 +47,12 @@ func TestKnownIssueAWriteThatIsOnlySlowIsLeftInDoubt(t *testing.T) {
 	reply := newWorld(t, gateway.Config{}).dialSlowly().send("RPUSH q next").expect(":1").next()
 	known.Issue(t, strings.HasPrefix(reply.Text, "UNKNOWN"), "it got %s", reply)
 }
+
+func TestKnownIssueASlowPopIsAnsweredAfterTheTimeout(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	c := w.dialSlowly()
+	began := w.Now()
+	c.send("LPOP q").expect(":1").next()
+	took := w.Now() - began
+	known.Issue(t, took > gateway.DefaultTimeout*11/10, "it took %v", took)
+}
