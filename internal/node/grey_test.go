@@ -86,3 +86,18 @@ func TestAPostThatSlowsWhoeverHoldsItIsNotPassedRound(t *testing.T) {
 		t.Errorf("the controller changed %d times", changes)
 	}
 }
+
+// A voter that is cut off from the controller alone stands again and again, so one of its candidacies meets each hiccup.
+func TestAVoterThatCannotHearTheControllerDoesNotDeposeItAtAHiccup(t *testing.T) {
+	f, controller, cutOff := busy(t, 5)
+	f.world.Cut(controller.machine, cutOff.machine)
+	f.run(time.Second)
+	settled := controller.Map().Index
+	for hiccup := range time.Duration(20) {
+		f.pause(controller, 30*ms)
+		f.run((200 + hiccup*3) * ms) // so that they fall at all times between two heartbeats
+		if cutOff.Map().Index != settled {
+			t.Fatalf("after hiccup %d the map has changed, and the controller is %s", hiccup, cutOff.Map().Name(cutOff.Controller()))
+		}
+	}
+}

@@ -47,9 +47,14 @@ type election struct {
 	early   *pb.Message
 	earlyAt host.Instant
 
+	campaigns map[uint64]campaign // of other voters
+
 	counted *partmap.Map
 	voters  int // in that map
 }
+
+// campaign is a series of one voter's candidacies.
+type campaign struct{ began, last host.Instant }
 
 // patience is how long the leader may be silent while nothing waits for it.
 func (g *Group) patience() time.Duration {
@@ -270,7 +275,7 @@ func (g *Group) heardCandidate(m *pb.Message, state raft.StateType, now host.Ins
 	behind := position{m.GetLogTerm(), m.GetIndex()}.behind(g.last())
 	g.noteCandidate(behind, now)
 	overdue := max(g.patience()/ticksPerTimeout+g.timeout()/4, g.timeout()*3/4)
-	if state == raft.StateFollower && now.Sub(g.heardAt) > min(timing.BySize(overdue, g.voters), g.allowedSilence()*3/4)+2*g.slowness(now) {
+	if g.isNews(m.GetFrom(), now) && state == raft.StateFollower && now.Sub(g.heardAt) > min(timing.BySize(overdue, g.voters), g.allowedSilence()*3/4)+2*g.slowness(now) {
 		_ = g.raft.ForgetLeader()
 	}
 	if g.Leader() == 0 && !g.yielded && !behind {
@@ -278,4 +283,18 @@ func (g *Group) heardCandidate(m *pb.Message, state raft.StateType, now host.Ins
 		g.vacantAt, g.yielded = cmp.Or(g.vacantAt, now), true
 		g.campaignAt = max(g.campaignAt, now.Add(wait+3*g.stagger(voters)))
 	}
+}
+
+// isNews notes a candidacy, and reports whether it says anything about the leader. It does not if the leader has been
+// heard since that campaign began: the candidate is then cut off from it, and would stand whatever its state.
+func (g *Group) isNews(candidate uint64, now host.Instant) bool {
+	if g.campaigns == nil {
+		g.campaigns = map[uint64]campaign{}
+	}
+	c := g.campaigns[candidate]
+	if c.last == 0 || now.Sub(c.last) > g.allowedSilence()+2*g.turns(g.voters, g.voters) {
+		c.began = now
+	}
+	g.campaigns[candidate] = campaign{c.began, now}
+	return g.heardAt <= c.began
 }
