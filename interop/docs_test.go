@@ -5,7 +5,10 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
+	"example.com/baton/internal/cluster/timing"
+	"example.com/baton/internal/replica/partition"
 	"example.com/baton/interop/drivers"
 )
 
@@ -29,6 +32,27 @@ func TestRecommendedSettingsAreTheMeasuredOnes(t *testing.T) {
 	for _, block := range blocks {
 		if !strings.Contains(sources, words(block[1])) {
 			t.Errorf("no driver uses these settings:\n%s", block[1])
+		}
+	}
+}
+
+// A client that times out while a node holds its write sends it again.
+func TestRecommendedTimeoutsOutlastARoleChangesHold(t *testing.T) {
+	page, err := os.ReadFile("../docs/clients.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	hold := partition.ParkTime + timing.New(0, 0).MostSlack
+	for setting, unit := range map[string]string{
+		`ReadTimeout: +(\d+) \* time.Millisecond`: "ms", `ConnWriteTimeout: (\d+) \* time.Second`: "s",
+		`socketTimeout: (\d+)`: "ms", `socket_timeout=([\d.]+)`: "s",
+	} {
+		found := regexp.MustCompile(setting).FindSubmatch(page)
+		if found == nil {
+			t.Fatalf("nothing matches %s", setting)
+		}
+		if timeout, err := time.ParseDuration(string(found[1]) + unit); err != nil || timeout <= hold {
+			t.Errorf("%s does not outlast %v: %v", found[0], hold, err)
 		}
 	}
 }

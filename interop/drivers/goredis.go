@@ -24,7 +24,7 @@ func newGoRedis(o Options) Client {
 	client := redis.NewClusterClient(&redis.ClusterOptions{
 		Addrs:                      addrs,
 		DialTimeout:                time.Second,
-		ReadTimeout:                1500 * time.Millisecond,
+		ReadTimeout:                1800 * time.Millisecond,
 		PoolTimeout:                500 * time.Millisecond,
 		ClusterStateReloadInterval: 500 * time.Millisecond,
 	})

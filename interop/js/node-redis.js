@@ -6,7 +6,7 @@ async function connectAsRecommended() {
     rootNodes: nodes.map((socket) => ({ socket })),
     defaults: {
       pingInterval: 250,
-      socket: { connectTimeout: 1000, socketTimeout: 1500, reconnectStrategy: 100 },
+      socket: { connectTimeout: 1000, socketTimeout: 1800, reconnectStrategy: 100 },
     },
   });
   await cluster.on('error', console.error).connect();

@@ -82,7 +82,7 @@ def keep_refreshing(cluster: Cluster) -> None:
 
 
 def connect(nodes: list[ClusterNode]) -> Cluster:
-    cluster = Cluster(startup_nodes=nodes, socket_timeout=1.5, socket_connect_timeout=1)
+    cluster = Cluster(startup_nodes=nodes, socket_timeout=1.8, socket_connect_timeout=1)
     manager: Any = cluster.nodes_manager
     manager.get_node_from_slot = functools.partial(find_node, manager)
     if "disconnect_startup_nodes_pools" in inspect.signature(manager.initialize).parameters:
