@@ -89,7 +89,7 @@ func (p *Predecessor) Prepare(g *gateway.Gateway, plaintext bool) error {
 		return err
 	}
 	p.scripts, p.briefing = nil, nil
-	return p.wire.say(&message{Ready: &ready{plaintext}})
+	return p.wire.say(&message{Ready: &ready{Plaintext: plaintext, Tickets: true}})
 }
 
 // TakeOver gives g the connections as they come, until Close. The channel yields nil once the ports are g's alone, or

@@ -37,6 +37,7 @@ type Successor struct {
 	wire      wire
 	gateway   *gateway.Gateway
 	plaintext bool
+	tickets   bool
 	scripts   map[string]bool // that it has been sent
 	patience  *time.Timer
 	lost      atomic.Bool // it has gone since this gateway retired
@@ -89,7 +90,7 @@ func (s *Successor) brief(ports *Ports) error {
 	if m, _, err = s.wire.receive(); err != nil || m.Ready == nil {
 		return cmp.Or(unlessEnded(err), errors.New("it did not get ready"))
 	}
-	s.plaintext = m.Ready.Plaintext
+	s.plaintext, s.tickets = m.Ready.Plaintext, m.Ready.Tickets
 	return nil
 }
 
@@ -157,6 +158,9 @@ func (s *Successor) Done() (taken int, done bool) {
 func (s *Successor) Takes(socket host.Socket) bool {
 	return s.plaintext && system.Detachable(socket) && !s.lost.Load()
 }
+
+// ShowsTickets implements gateway.Successor.
+func (s *Successor) ShowsTickets() bool { return s.tickets }
 
 // Take implements gateway.Successor.
 func (s *Successor) Take(socket host.Socket, m *gateway.Moved) {

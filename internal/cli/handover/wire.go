@@ -73,6 +73,7 @@ type port struct {
 
 type ready struct {
 	Plaintext bool // it takes connections that have no TLS
+	Tickets   bool `json:",omitempty"` // see gateway.Successor
 }
 
 // release is the arguments of Consumers.Release.

@@ -312,10 +312,11 @@ func clusterIdentity(c *Call) {
 		c.Out.Error("CLUSTERDOWN This node has no map yet")
 		return
 	}
-	c.Out.Map(4)
+	c.Out.Map(5)
 	WriteIdentity(c.Out, m)
 	intField(c.Out, "confines", 1) // it knows BATON CONFINE
 	intField(c.Out, "brief", 1)    // and once.Brief
+	intField(c.Out, "moves", 1)    // and those of LISTEN.TO
 }
 
 func (l *layout) encodeActives(w *resp.Writer, since uint64) (nodes int) {

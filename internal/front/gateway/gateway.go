@@ -126,6 +126,7 @@ type Gateway struct {
 
 	plainPort, clusterPort *port
 	accepting              atomic.Int64 // listeners that may bring another connection
+	departing              atomic.Int64 // accounts whose nodes may not know yet that a subscriber has moved
 	successor              atomic.Pointer[Successor]
 	// stopping says that it is not Ready, and draining that its connections are to be closed.
 	stopping, draining atomic.Bool

@@ -59,6 +59,7 @@ type link struct {
 	up, greeted, identified bool
 	confinable              bool        // see confine.go
 	knowsBrief              bool        // its node takes once.Brief
+	knowsMoves              bool        // and those of LISTEN.TO
 	grant                   *auth.Grant // the node's, or nil if that is not known (granted.go)
 
 	congested bool // a queue had to stop sending, because out was full
@@ -410,6 +411,7 @@ func (l *link) hear(input []byte) (n int, err error) {
 		l.account.cluster.with((*public.Pin).Heard)
 	case first.Kind == '%' && !l.identified:
 		l.noteConfinable(reply)
+		l.knowsMoves = bytes.Contains(reply, []byte("\r\nmoves\r\n"))
 		err = l.identify(reply)
 	case first.Kind == '%':
 		if err = l.account.learn(l, reply); err == nil {

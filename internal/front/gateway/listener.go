@@ -41,6 +41,7 @@ type listener struct {
 	renewals  []*change                     // likewise, those that wait less
 	dropped   []*pubsub.Member[*Subscriber] // that are still in the index
 	backlog
+	moves
 }
 
 // feed is a listener's reading of one partition.
@@ -121,15 +122,15 @@ func (l *listener) sources(t pubsub.Topic) []feed {
 	return l.feeds[:l.account.settings.Partitions]
 }
 
-// recount tells the nodes how many subscribers a topic has now.
-func (l *listener) recount(t pubsub.Topic) {
+// recount tells the nodes how many subscribers a topic has now, and of the move that has changed that, if any.
+func (l *listener) recount(t pubsub.Topic, moves ...subscriberMove) {
 	e := l.index.Find(t)
 	slot, keys := t.Source()
 	topics, keyTopics := l.wide, &l.wideKeys
 	if slot == pubsub.Everywhere {
 		for _, to := range l.account.links {
 			if to.toldWide {
-				l.tell(to, t, e)
+				l.tell(to, t, e, moves...)
 			}
 		}
 	} else {
@@ -139,7 +140,7 @@ func (l *listener) recount(t pubsub.Topic) {
 		}
 		topics, keyTopics = f.topics, &f.keys
 		for _, to := range f.told {
-			l.tell(to, t, e)
+			l.tell(to, t, e, moves...)
 		}
 	}
 	before := len(topics)
@@ -153,12 +154,12 @@ func (l *listener) recount(t pubsub.Topic) {
 }
 
 // tell gives a node a topic's count, which is 0 for a nil entry.
-func (l *listener) tell(to *link, t pubsub.Topic, e *pubsub.Entry[*Subscriber]) {
+func (l *listener) tell(to *link, t pubsub.Topic, e *pubsub.Entry[*Subscriber], moves ...subscriberMove) {
 	count := 0
 	if e != nil {
 		count = len(e.Members)
 	}
-	to.command("LISTEN.TO", pubsub.Kinds[t.Kind], t.Name, strconv.Itoa(count))
+	to.command(to.withMoves([]string{"LISTEN.TO", pubsub.Kinds[t.Kind], t.Name, strconv.Itoa(count)}, moves)...)
 }
 
 func inOrder[T any](topics map[pubsub.Topic]T) []pubsub.Topic {
@@ -169,6 +170,8 @@ func inOrder[T any](topics map[pubsub.Topic]T) []pubsub.Topic {
 func (l *listener) run() {
 	a := l.account
 	l.removeDropped()
+	l.mindDepartures()
+	l.forgetArrivals()
 	l.changes, l.renewals = l.endOverdue(l.changes), l.endOverdue(l.renewals)
 	refresh := l.refreshAt <= a.now
 	if refresh {

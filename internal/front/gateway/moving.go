@@ -36,6 +36,7 @@ type Moved struct {
 
 	Topics []MovedTopic
 	Places []MovedPlace
+	Ticket *Ticket `json:",omitempty"`
 
 	// Remains is set if it comes from a gateway that has crashed (trailing.go).
 	Remains *trail.Remains `json:"-"`
@@ -44,6 +45,8 @@ type Moved struct {
 // Successor takes connections. Workers call it, so it must not block.
 type Successor interface {
 	Takes(host.Socket) bool
+	// ShowsTickets reports whether it gives a Moved's to the nodes. Otherwise they would count the subscriber twice.
+	ShowsTickets() bool
 	// Take leaves the socket closed. If the connection does not arrive, it must come back through Adopt.
 	Take(host.Socket, *Moved)
 }
@@ -78,8 +81,11 @@ func (g *Gateway) Invitations() iter.Seq[int] {
 	}
 }
 
-// Vacant reports that the gateway has no connection, and no listener that could bring one.
-func (g *Gateway) Vacant() bool { return g.accepting.Load() == 0 && g.roster.Count() == 0 }
+// Vacant reports that the gateway has no connection, and no listener that could bring one. The nodes also know
+// where its subscribers have gone.
+func (g *Gateway) Vacant() bool {
+	return g.accepting.Load() == 0 && g.roster.Count() == 0 && g.departing.Load() == 0
+}
 
 func (c *client) invite() {
 	if to := c.worker.successor.Load(); c.move.to != to {
@@ -177,6 +183,9 @@ func (c *client) moveIfQuiet() {
 	m.Input = c.Socket.AppendBuffered(m.Input)
 	if c.subscriber != nil {
 		m.Topics, m.Places = c.subscriber.moved()
+	}
+	if len(m.Topics) > 0 && (*c.move.to).ShowsTickets() {
+		m.Ticket = c.subscriber.depart()
 	}
 	c.trailing.trail.Break()
 	(*c.move.to).Take(c.Socket.Host(), m)

@@ -92,7 +92,7 @@ func (s *Subscriber) resume(m *Moved) (allowed bool) {
 		if t.Refusal(s.limits) != "" {
 			return false
 		}
-		if fits := s.add(t); !fits {
+		if fits := s.add(t, l.arrive(t, m.Ticket)...); !fits {
 			return false
 		}
 		s.topics[t].SetCount(1)

@@ -13,6 +13,8 @@ type taker struct{ taken []*gateway.Moved }
 
 func (*taker) Takes(host.Socket) bool { return true }
 
+func (*taker) ShowsTickets() bool { return true }
+
 func (s *taker) Take(_ host.Socket, m *gateway.Moved) { s.taken = append(s.taken, m) }
 
 func TestAConnectionDoesNotMoveWhileItsWriteMayStillLand(t *testing.T) {

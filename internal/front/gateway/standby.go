@@ -42,7 +42,7 @@ func (f *feed) setStandbys(links []*link) {
 // briefStandbys does not wait for a link to be up. A node that has restarted takes topics long before it serves.
 func (l *listener) briefStandbys(f *feed) {
 	for _, to := range f.standbys {
-		if to.socket != nil {
+		if to.identified || to.socket != nil && l.arrivals == nil { // only its identity says whether it takes moves
 			l.brief(to, f)
 		}
 	}
@@ -52,7 +52,7 @@ func (l *listener) briefStandbys(f *feed) {
 func (l *listener) brief(to *link, f *feed) {
 	if !to.toldName && l.account.level >= format.Level4 {
 		to.toldName = true
-		to.command("LISTEN.AS", l.name+" "+to.addr) // two addresses may lead to one node
+		to.command("LISTEN.AS", to.nameFor(l.name))
 	}
 	var untold []pubsub.Topic
 	if !to.toldWide {
@@ -62,12 +62,20 @@ func (l *listener) brief(to *link, f *feed) {
 		f.told, untold = append(f.told, to), append(untold, inOrder(f.topics)...)
 	}
 	for _, t := range untold {
-		l.tell(to, t, l.index.Find(t))
+		l.tell(to, t, l.index.Find(t), l.recentArrivals(t)...)
 	}
 	if len(untold) > 0 {
-		to.briefs++
-		to.command("PING", strconv.FormatInt(to.briefs, 10))
+		to.endBrief()
 	}
+}
+
+// nameFor returns a listener's name on this link. Two addresses may lead to one node.
+func (l *link) nameFor(listener string) string { return listener + " " + l.addr }
+
+// endBrief has the node say when it has taken all that it has been told.
+func (l *link) endBrief() {
+	l.briefs++
+	l.command("PING", strconv.FormatInt(l.briefs, 10))
 }
 
 // vouch tells a feed's active which standbys know its topics, if that has changed.

@@ -38,6 +38,8 @@ type Subscriber struct {
 	closed bool
 	// since is when it last went from no subscriptions to some.
 	since host.Instant
+	// departure has its move, once it has gone to a successor.
+	departure []subscriberMove
 }
 
 // Change is a SUBSCRIBE, an UNSUBSCRIBE or one of their kin.
@@ -150,7 +152,7 @@ func (c *change) await(feeds []feed) {
 	}
 }
 
-func (s *Subscriber) add(t pubsub.Topic) (fits bool) {
+func (s *Subscriber) add(t pubsub.Topic, arrival ...subscriberMove) (fits bool) {
 	l := s.account.listener
 	if s.topics[t] != nil {
 		return true
@@ -167,7 +169,7 @@ func (s *Subscriber) add(t pubsub.Topic) (fits bool) {
 	}
 	m := l.index.Add(t, s)
 	s.topics[m.Topic] = m // under the index's copy of the name, so that there is only one
-	l.recount(m.Topic)
+	l.recount(m.Topic, arrival...)
 	return true
 }
 
@@ -194,7 +196,7 @@ func (l *listener) remove(m *pubsub.Member[*Subscriber]) {
 	if l.index.Remove(m); len(m.Members) == 0 {
 		l.quota.Charge(m.Topic, -1)
 	}
-	l.recount(m.Topic)
+	l.recount(m.Topic, m.Holder.departure...)
 }
 
 // removeDropped does one turn's share. Each removal posts the task for the next.

@@ -57,7 +57,7 @@ func (s *Ear) listenAs(args [][]byte) bool {
 	if l == nil {
 		return true
 	}
-	if !s.hub.SetName(l, hub.Name{User: s.x.Client.Labels().User, Chosen: string(args[1])}) {
+	if !s.hub.SetName(l, s.nameOf(args[1])) {
 		s.x.Task.RunBy(s.x.Request.Now.Add(time.Millisecond))
 		return false
 	}
@@ -73,14 +73,27 @@ func (s *Ear) listenTo(args [][]byte) bool {
 		w.Fail(command.ErrTextSyntax)
 	}
 	w.Fail(t.Refusal(nil))
+	moves := s.readMoves(w)
 	switch l := s.listener(w); {
 	case l == nil:
-	case s.hub.SetTopic(l, t, int(count)):
+	case s.hub.SetTopic(l, t, int(count), moves...):
 		s.x.Out.OK()
 	default:
 		s.x.Out.Error(pubsub.ErrTextQuota)
 	}
 	return true
+}
+
+func (s *Ear) readMoves(w *exec.Words) (moves []hub.Move) {
+	for len(w.Rest) >= 3 && (command.Is(w.Rest[0], "left") || command.Is(w.Rest[0], "came")) {
+		came := command.Is(w.Next(), "came")
+		moves = append(moves, hub.Move{Came: came, From: s.nameOf(w.Next()), Serial: w.Number()})
+	}
+	return moves
+}
+
+func (s *Ear) nameOf(chosen []byte) hub.Name {
+	return hub.Name{User: s.x.Client.Labels().User, Chosen: string(chosen)}
 }
 
 func (s *Ear) listenFrom(args [][]byte) bool {

@@ -36,6 +36,7 @@ type Hub struct {
 	topicBytes int         // theirs
 	relieving  bool        // a thread is asking them to drop some
 	named      map[Name]*Listener
+	passages   passages
 	errands    []func()
 	signal     host.Signal // nil until the thread has started
 

@@ -10,9 +10,12 @@ import (
 )
 
 // SetTopic is for the listener's session, or for the hub once that has gone. It reports false if the listener has too many.
-func (h *Hub) SetTopic(l *Listener, t pubsub.Topic, subscribers int) bool {
+func (h *Hub) SetTopic(l *Listener, t pubsub.Topic, subscribers int, moves ...Move) bool {
 	h.mu.Lock()
-	before := l.quota.Bytes()
+	before, firstMove := l.quota.Bytes(), false
+	for _, m := range moves {
+		firstMove = h.noteMove(l, t, m) || firstMove
+	}
 	fits := h.changeTopic(l, t, subscribers)
 	evicted, relieve := h.recount(l, before)
 	if h.mu.Unlock(); evicted != nil {
@@ -20,6 +23,9 @@ func (h *Hub) SetTopic(l *Listener, t pubsub.Topic, subscribers int) bool {
 	}
 	if relieve {
 		h.host.Go(h.relieve)
+	}
+	if firstMove {
+		h.host.Go(h.forgetMoves)
 	}
 	return fits
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"iter"
 	"slices"
+	"time"
 
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/storage/record"
@@ -58,6 +59,9 @@ func Detach(b []byte) (_ Mail, reply []byte) {
 	mail, reply, _ := resp.CutElement(bytes.TrimPrefix(b, []byte(mailStart)))
 	return mail.Text, reply
 }
+
+// ArrivalTime is for how long a listener goes on saying that a subscriber CAME from another.
+const ArrivalTime = 2 * time.Second
 
 // Word says what a Notice is.
 type Word string
