@@ -86,6 +86,8 @@ type Env struct {
 	Users    func() auth.Users
 	// Jammed reports whether too much mail is waiting for the partition of a slot. It takes no lock.
 	Jammed func(home int) bool
+	// Counts returns the homes' replies to a partition's mail, if this node has posted it lately.
+	Counts func(record.PartitionID, partition.Receipt) []byte
 
 	Blocked atomic.Int64 // pops that are waiting, those of links included
 	Shut    atomic.Bool  // every partition's commands are refused, whatever its copy says

@@ -174,7 +174,7 @@ func (x *Executor) Attempt(j *Job, c *partition.Copy) partition.Verdict {
 		err = j.finish(t, !locked, err, x.Out.Buf[start:], &g)
 	}
 	if err == nil {
-		x.Hold(&g, start, writes).Watched = j.Watched
+		x.Hold(&g, start, writes).answers(j)
 		return partition.Verdict{}
 	}
 	if x.Out.Buf = x.Out.Buf[:start]; errors.Is(err, errNoRoom) {
@@ -192,7 +192,7 @@ func (x *Executor) Attempt(j *Job, c *partition.Copy) partition.Verdict {
 		j.Fail(jobError(err))
 	default:
 		x.FailJob(jobError(err))
-		x.Hold(&g, start, writes).Watched = j.Watched
+		x.Hold(&g, start, writes).answers(j)
 		return partition.Verdict{}
 	}
 	return x.Attempt(j, c)
@@ -220,7 +220,7 @@ func (x *Executor) RunKeyless(j *Job) (done bool) {
 		x.Out.Buf = x.Out.Buf[:start]
 		x.FailJob(jobError(err))
 	default:
-		x.holdMail(start)
+		x.holdMail(j, start)
 	}
 	return true
 }

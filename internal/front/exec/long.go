@@ -142,11 +142,11 @@ func (x *Executor) runElsewhere(start func(func(*scheduler.Job)), j *Job, t *par
 		}
 		return func() {
 			if x.Failed = x.Failed || err != nil; t == nil {
-				x.holdMail(x.ReplyStart)
+				x.holdMail(j, x.ReplyStart)
 				return
 			}
 			x.Request.Now = x.Host.Now()
-			x.Hold(&g, x.ReplyStart, writes).Watched = j.Watched
+			x.Hold(&g, x.ReplyStart, writes).answers(j)
 		}
 	})
 }

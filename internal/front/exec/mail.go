@@ -102,9 +102,23 @@ func (x *Executor) HoldFree(start int) *HeldReply {
 }
 
 // holdMail holds the reply of a job without keys, if it has mail.
-func (x *Executor) holdMail(start int) {
+func (x *Executor) holdMail(j *Job, start int) {
 	if pubsub.HasMail(x.Out.Buf[start:]) {
-		x.HoldFree(start)
+		x.HoldFree(start).notePublications(j)
+	}
+}
+
+// answers notes what a session needs to know of the reply's job.
+func (h *HeldReply) answers(j *Job) {
+	h.Watched = j.Watched
+	h.notePublications(j)
+}
+
+func (h *HeldReply) notePublications(j *Job) {
+	if j.Exec && !j.Tagged { // a gateway keeps its own
+		for i := range j.Steps {
+			h.Publications.Note(i, j.Steps[i].Spec, j.Steps[i].Args)
+		}
 	}
 }
 

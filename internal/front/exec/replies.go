@@ -3,6 +3,7 @@ package exec
 import (
 	"slices"
 
+	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
@@ -38,9 +39,10 @@ type HeldReply struct {
 	// Free says that it has no gate, and is held only for its mail.
 	Free bool
 	// OneWay says that it and the replies before it are known to be of one partition, and to have no letters.
-	OneWay  bool
-	Posting *Posting
-	Request []byte // if a session has kept that, to forward it should the gate fail
+	OneWay       bool
+	Posting      *Posting
+	Publications pubsub.Publications
+	Request      []byte // if a session has kept that, to forward it should the gate fail
 	// Then, if set, is told whether the reply is given as it was written.
 	Then func(given bool)
 }

@@ -290,7 +290,7 @@ func (p *blockedPop) writeAnswered(reply []byte) []byte {
 func (q *queue) tell(a *once.Answer) {
 	switch p := q.waiters[a.Tag]; {
 	case q.inquiries[a.Tag] != nil:
-		q.inquiries[a.Tag].hear(a.Status)
+		q.inquiries[a.Tag].hear(a.Status, a.Bytes)
 	case p == nil:
 	case a.Status == once.Called:
 		p.called = true

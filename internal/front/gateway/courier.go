@@ -85,8 +85,8 @@ func (c *Courier) run() {
 	}
 }
 
-// Post sends mail home, after all that was posted before. done is called on the courier's thread, with the first
-// error or else the last reply. That may take for ever. Mail is owed if it is a saved transaction's.
+// Post sends mail home, after all that was posted before. done is called on the courier's thread, with an outcome
+// for ReplyAfter. That may take for ever. Mail is owed if it is a saved transaction's.
 func (c *Courier) Post(mail pubsub.Mail, owed bool, done func(outcome []byte)) {
 	c.do(func(a *account) {
 		if a == nil {
@@ -99,14 +99,14 @@ func (c *Courier) Post(mail pubsub.Mail, owed bool, done func(outcome []byte)) {
 
 // PostParcel sends a parcel of a partition's mail home, after all that was posted before. done is called on the
 // courier's thread, once the homes have saved it.
-func (c *Courier) PostParcel(from record.PartitionID, p record.Parcel, fence FenceFor, done func()) {
+func (c *Courier) PostParcel(from record.PartitionID, p record.Parcel, fence FenceFor, done func(pubsub.Counts)) {
 	c.add(errand{due: host.Never, run: func(a *account) { a.postParcel(from, p, fence, done) }})
 }
 
 // Inquire calls done on the courier's thread, with an outcome that is no error, once a partition has posted the mail of
 // a receipt or has lost its record.
 func (c *Courier) Inquire(p record.PartitionID, receipt []byte, done func(outcome []byte)) {
-	c.add(errand{due: host.Never, run: func(a *account) { a.queues[p].inquire(receipt, func() { done(posted) }) }})
+	c.add(errand{due: host.Never, run: func(a *account) { a.queues[p].inquire(receipt, done) }})
 }
 
 // Jammed reports whether so much has waited so long for the partition of a slot, that no more should be sent to it.

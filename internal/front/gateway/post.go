@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"sync/atomic"
 
 	"example.com/baton/internal/front/once"
@@ -17,8 +18,10 @@ import (
 // A node's courier also posts the parcels in its partitions' outboxes. Their letters are stamped, since another node
 // may be posting the same (partition/mail.go).
 
-// posted is the outcome of mail that a partition has posted.
-var posted = []byte("+OK\r\n")
+// allPosted starts the outcome of a transaction's mail that has reached its homes. Their counts follow.
+const allPosted = "+OK\r\n"
+
+func posted(counts pubsub.Counts) []byte { return append([]byte(allPosted), counts...) }
 
 const (
 	// maxStuckBytes is how many letters a queue keeps once the oldest has waited for a timeout. Nobody is charged for those.
@@ -28,9 +31,10 @@ const (
 
 // post is the mail of one command.
 type post struct {
-	verb    once.Verb // of its letters
-	left    int       // letters that are unanswered
-	outcome []byte    // the first error, or else the last reply
+	verb    once.Verb     // of its letters
+	left    int           // letters that are unanswered
+	outcome []byte        // the first error, or else the last reply
+	counts  pubsub.Counts // of a transaction's messages
 	done    func(outcome []byte)
 	fence   FenceFor // of a parcel
 
@@ -87,13 +91,14 @@ func (a *account) post(mail pubsub.Mail, owed bool, done func(outcome []byte)) *
 
 // postParcel is post for a parcel of a partition's. None of it is ever given up, since a home that took a later stamp
 // would refuse it from then on. A jam refuses new transactions instead.
-func (a *account) postParcel(from record.PartitionID, parcel record.Parcel, fence FenceFor, done func()) {
-	p := &post{verb: once.Stamped, left: 1, fence: fence, done: func(outcome []byte) {
+func (a *account) postParcel(from record.PartitionID, parcel record.Parcel, fence FenceFor, done func(pubsub.Counts)) {
+	p := &post{verb: once.Stamped, left: 1, fence: fence}
+	p.done = func(outcome []byte) {
 		if outcome[0] == '-' {
 			a.cfg.Log.Error("a home refuses the message of a saved transaction", "partition", from, "error", string(outcome))
 		}
-		done()
-	}}
+		done(p.counts)
+	}
 	stamp := record.Stamp{From: from, Epoch: parcel.Epoch, Index: parcel.Index, Fence: parcel.Fence}
 	for m := range parcel.Mail.All() {
 		r := a.newRequest(once.Write)
@@ -160,22 +165,40 @@ func (p *post) take(reply []byte) {
 	if reply != nil && (p.outcome == nil || p.outcome[0] != '-') {
 		p.outcome = append(p.outcome[:0], reply...)
 	}
-	if p.left--; p.left == 0 {
-		p.done(p.outcome)
+	if p.left--; p.left > 0 {
+		return
 	}
+	if p.counts != nil && p.outcome[0] != '-' {
+		p.outcome = posted(p.counts)
+	}
+	p.done(p.outcome)
 }
 
 // answerLetter ends one that has left the queue.
 func (q *queue) answerLetter(r *request, reply []byte) {
 	p := r.post
+	if !p.refusable() {
+		for m := range r.mail().All() {
+			p.counts = p.counts.With(m, reply)
+		}
+	}
 	q.letters.set(q.letters.bytes-requestBytes-len(r.buf), r.due)
 	q.account.recycle(r)
 	p.take(reply)
 }
 
+// mail returns a letter's message, which is its last three arguments.
+func (r *request) mail() pubsub.Mail {
+	rest := r.buf
+	for range r.args - 3 {
+		_, rest, _ = resp.CutElement(rest)
+	}
+	return rest
+}
+
 // ReplyAfter returns what a client is told when its command's mail has had an outcome, which is nil if it is not known.
 // reply is the command's own, or nil for a PUBLISH.
-func ReplyAfter(reply []byte, outcome *[]byte) []byte {
+func ReplyAfter(reply []byte, publications pubsub.Publications, outcome *[]byte) []byte {
 	switch {
 	case reply == nil && outcome != nil:
 		return *outcome
@@ -184,5 +207,5 @@ func ReplyAfter(reply []byte, outcome *[]byte) []byte {
 	case outcome == nil || (*outcome)[0] == '-':
 		return []byte("-" + errUnposted + "\r\n")
 	}
-	return reply
+	return publications.Recount(reply, bytes.TrimPrefix(*outcome, []byte(allPosted)))
 }

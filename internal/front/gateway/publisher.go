@@ -115,15 +115,14 @@ func (q *queue) takeReceipt(r *request, answer []byte) {
 	receipt, reply := once.CutReceipt(answer)
 	c, q := r.client, &q.account.queues[q.partition] // a lane is for one request at a time
 	if c == nil {
-		q.inquire(receipt, func() { q.account.recycle(r) })
+		q.inquire(receipt, func([]byte) { q.account.recycle(r) })
 		return
 	}
 	r.sending = &sending{way: q.way(), reply: bytes.Clone(reply)}
 	if r.weight < heavyWeight { // a link's window must not wait for a home
 		q.load(r, r.weight)
 	}
-	end := c.endOf(r)
-	q.inquire(receipt, func() { end(posted) })
+	q.inquire(receipt, c.endOf(r))
 }
 
 // takeMail is given a write that has left its queue, and whose reply has handed mail back.
@@ -246,7 +245,7 @@ func (c *client) abandonSending(r *request) {
 }
 
 func (c *client) endSending(r *request, outcome *[]byte) {
-	reply := ReplyAfter(r.sending.reply, outcome)
+	reply := ReplyAfter(r.sending.reply, r.publications, outcome)
 	if r.sending = nil; outcome != nil {
 		c.worker.noteAnswer(r, len(reply))
 	}

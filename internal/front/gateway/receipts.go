@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/front/resp"
 )
 
@@ -18,7 +19,7 @@ import (
 type inquiry struct {
 	queue   *queue
 	receipt []byte
-	settled func() // nil once it has been called
+	settled func(outcome []byte) // nil once it has been called
 
 	queued bool // its request is unanswered
 	// tag is that of the request's last sending, or 0 if no call can come of it. link is the one that it went by.
@@ -27,7 +28,7 @@ type inquiry struct {
 }
 
 // inquire calls settled once a receipt's mail is posted, or is known to have been lost with its transaction.
-func (q *queue) inquire(receipt []byte, settled func()) {
+func (q *queue) inquire(receipt []byte, settled func(outcome []byte)) {
 	(&inquiry{queue: q, receipt: bytes.Clone(receipt), settled: settled}).renew()
 }
 
@@ -70,11 +71,11 @@ func (n *inquiry) answered() {
 }
 
 // hear takes the node's call or dismissal.
-func (n *inquiry) hear(news once.Status) {
+func (n *inquiry) hear(news once.Status, counts pubsub.Counts) {
 	n.forgetSending()
 	if settled := n.settled; settled != nil && news == once.Called {
 		n.settled = nil
-		settled()
+		settled(posted(counts))
 	}
 	n.renew()
 }
@@ -82,6 +83,6 @@ func (n *inquiry) hear(news once.Status) {
 // dismissInquiries is for when the node can call them no more.
 func (q *queue) dismissInquiries() {
 	for _, tag := range slices.Sorted(maps.Keys(q.inquiries)) {
-		q.inquiries[tag].hear(once.Dismissed)
+		q.inquiries[tag].hear(once.Dismissed, nil)
 	}
 }

@@ -66,6 +66,7 @@ type request struct {
 	number        uint64 // of a write that has been sent
 
 	unknownScripts []int // the places of a transaction's commands that get NOSCRIPT
+	publications   pubsub.Publications
 
 	scripts  []*script.Script // that its commands name by their hash
 	watches  []*watch         // a WATCH's own, or those that an EXEC ends

@@ -79,6 +79,7 @@ func (c *client) enqueue(st *step) {
 		r.addUnknownScript(t.Commands())
 		c.trailing.trail.Break() // the reply that the node keeps is not the client's
 	default:
+		r.publications.Note(t.Commands(), spec, st.args)
 		if r.addStep(st); spec.Write {
 			r.verb = once.Write
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
@@ -17,6 +18,7 @@ type mailer struct {
 	task     *loop.Task
 	offers   *partition.Ready[*partition.Copy]
 	courier  atomic.Pointer[gateway.Courier] // nil until there has been mail
+	counts   recentCounts
 }
 
 func (m *mailer) init(g *Gateways, l *loop.Loop) {
@@ -40,7 +42,11 @@ func (m *mailer) run() {
 			fence := func(home record.PartitionID) (uint64, bool) {
 				return partition.FenceOfUnsent(m.gateways.env.Map(), &p, c.ID(), home)
 			}
-			courier.PostParcel(c.ID(), p, fence, func() { c.Posted(partition.Receipt{Epoch: p.Epoch, Index: p.Index}) })
+			courier.PostParcel(c.ID(), p, fence, func(counts pubsub.Counts) {
+				receipt := partition.Receipt{Epoch: p.Epoch, Index: p.Index}
+				m.counts.keep(parcelName{c.ID(), receipt}, counts)
+				c.Posted(receipt)
+			})
 		}
 	}
 }

@@ -156,7 +156,7 @@ func (s *session) settleMail(h *exec.HeldReply, now host.Instant) bool {
 		}
 		p.Settle = s.inDoubt.Add(p.Way)
 	}
-	reply := gateway.ReplyAfter(p.Reply, p.Outcome)
+	reply := gateway.ReplyAfter(p.Reply, h.Publications, p.Outcome)
 	s.postingBytes -= p.Bytes
 	s.Out.Buf = slices.Replace(s.Out.Buf, h.Start, h.End, reply...)
 	if grown := len(reply) - (h.End - h.Start); grown != 0 {

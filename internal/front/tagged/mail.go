@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"math"
 
+	"example.com/baton/internal/front/auth"
+	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
@@ -51,9 +54,27 @@ func (n *inquiry) Post() {
 	})
 }
 
+// counts leaves out the channels that the link's user may not know of, since anybody can guess a receipt.
+func (n *inquiry) counts() (allowed pubsub.Mail) {
+	x := n.track.link.x
+	if x.Client.Rights&auth.Data != auth.Data {
+		return nil
+	}
+	for m := range pubsub.Mail(x.Env.Counts(n.track.copy.ID(), n.receipt)).All() {
+		if command.AllowsMessage(x.Client.Limits, &m) {
+			allowed = allowed.With(&m)
+		}
+	}
+	return allowed
+}
+
 func (n *inquiry) tell(news once.Status) {
 	if ln := n.track.link; !ln.closed {
-		ln.conn.Give(once.Answer{Tag: n.tag, Status: news})
+		a := once.Answer{Tag: n.tag, Status: news}
+		if news == once.Called {
+			a.Bytes = n.counts()
+		}
+		ln.conn.Give(a)
 		ln.x.Task.Post()
 	}
 }

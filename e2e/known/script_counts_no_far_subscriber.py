@@ -1,4 +1,4 @@
-"""PUBLISH in a transaction counts only the subscribers that its node knows of, though all of them hear the message."""
+"""PUBLISH in a script counts only the subscribers that its node knows of, though all of them hear the message."""
 
 import rig
 
@@ -8,7 +8,6 @@ front, _ = rig.gateway(addrs)
 subscriber, conn, counts = rig.Conn(front), rig.Conn(front), []
 subscriber("SUBSCRIBE", "news")
 for partition in range(16):
-    conn.send(["MULTI"], ["SET", rig.key_of(partition, 16), 1], ["PUBLISH", "news", partition], ["EXEC"])
-    counts.append([conn.read() for _ in range(4)][3][1])
+    counts.append(conn("EVAL", "return redis.call('PUBLISH', 'news', ARGV[1])", 1, rig.key_of(partition, 16), partition))
     rig.need(int(subscriber.read()[2]) == partition, "a message was not heard")
 rig.finish(0 in counts, f"one subscriber heard all 16 messages, and the counts were {counts}")
