@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Why the replay stays.** Take two runs. In the first, a user's gateway listens at an active of v0.4.0, which saves a message and dies before it pushes it. In the second nobody listens. Listening is not logged, so the new active has the same data in both, and it gets the same `LISTEN.FROM`. The first run's subscriber is promised the message. Places that nodes sign would tell the runs apart, but only at a format level that shuts v0.4.0 out. Without one, an active could refuse places that it never gave the user, except for a while after each role change. Neither has been built. `e2e/known/access/reader_replays_past_messages.py` is expected to fail.
+The replay has [a page of its own](reader-heard-past-messages.md).

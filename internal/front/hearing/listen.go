@@ -33,7 +33,7 @@ func (s *Ear) listener(w *exec.Words) *hub.Listener {
 		return nil
 	}
 	if s.pushes == nil {
-		l := s.hub.NewListener(s.x.Task)
+		l := s.hub.NewListener(s.x.Client.Labels().User, s.x.Task)
 		s.pushes = &pushes{box: l.Mailbox, listener: l}
 	}
 	return s.pushes.listener
@@ -98,7 +98,7 @@ func (s *Ear) nameOf(chosen []byte) hub.Name {
 
 func (s *Ear) listenFrom(args [][]byte) bool {
 	w := &exec.Words{Rest: args[1:]}
-	q := hub.Hearing{Partition: readPartition(w), Tag: w.Number(), Ask: w.Number(), Keys: w.Number() != 0}
+	q := hub.Hearing{Partition: readPartition(w), Tag: w.Number(), Ask: w.Number(), Keys: w.Number() != 0, Rights: s.x.Client.Rights}
 	if w.More() {
 		q.Branch, q.Place = record.BranchID(w.Number()), pubsub.Place{Record: record.Index(w.Number()), Event: w.Number()}
 	}

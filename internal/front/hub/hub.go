@@ -36,6 +36,7 @@ type Hub struct {
 	topicBytes int         // theirs
 	relieving  bool        // a thread is asking them to drop some
 	named      map[Name]*Listener
+	accounts   map[string]*account
 	passages   passages
 	errands    []func()
 	signal     host.Signal // nil until the thread has started
@@ -51,12 +52,13 @@ type Hub struct {
 
 // New returns a hub with no listeners. keeper returns nil until the node serves.
 func New(h host.Host, keeper func() *keeper.Keeper) *Hub {
-	return &Hub{host: h, keeper: keeper, named: map[Name]*Listener{}}
+	return &Hub{host: h, keeper: keeper, named: map[Name]*Listener{}, accounts: map[string]*account{}}
 }
 
 // Listener is a connection that has sent LISTEN commands.
 type Listener struct {
 	Mailbox *pubsub.Mailbox
+	account *account
 	// The hub's lock guards these,
 	topics   map[pubsub.Topic]*pubsub.Member[*Listener]
 	quota    pubsub.Quota
@@ -112,6 +114,7 @@ type Hearing struct {
 	Keys      bool
 	Branch    record.BranchID
 	Place     pubsub.Place // zero for the end of the log
+	Rights    auth.Rights  // its user's
 }
 
 // do runs an errand on the hub's thread.
@@ -214,6 +217,9 @@ func (h *Hub) hear(l *Listener, q Hearing) {
 		q.Place = pubsub.Place{}
 	}
 	o := t.Resume(q.Branch, q.Place.Record, !q.Keys)
+	if o.Behind && o.Next <= o.Saved && q.Rights&auth.Streams == 0 {
+		o = e.checkPlace(o)
+	}
 	if o.Lost && o.Behind && !q.Keys && h.missedNothing(e, q.Place.Record) {
 		o = partition.Outlook{Branch: o.Branch, Saved: o.Saved, Next: o.Saved + 1}
 	}
@@ -228,6 +234,7 @@ func (h *Hub) hear(l *Listener, q Hearing) {
 		if e.branch, e.place = o.Branch, q.Place; q.Place.Record != o.Next {
 			e.place = pubsub.Place{Record: o.Next}
 		}
+		e.notePlace()
 		t.windBack(e)
 		e.tell(pubsub.At, 0)
 	}

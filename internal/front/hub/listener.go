@@ -11,10 +11,11 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-// NewListener returns a listener with no topics, whose mailbox posts the waker.
-func (h *Hub) NewListener(waker loop.Waker) *Listener {
+// NewListener returns a user's listener with no topics, whose mailbox posts the waker.
+func (h *Hub) NewListener(user string, waker loop.Waker) *Listener {
 	return &Listener{
 		Mailbox:      h.office.NewMailbox(waker),
+		account:      h.accountOf(user),
 		topics:       map[pubsub.Topic]*pubsub.Member[*Listener]{},
 		sources:      map[int]int{},
 		told:         map[record.PartitionID]map[string]bool{},

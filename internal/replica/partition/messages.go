@@ -4,6 +4,7 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -129,6 +130,17 @@ func (s *Stream) Resume(branch record.BranchID, next record.Index, onlyMessages 
 		o.Lost, o.Later = next <= c.trimPoint().Index || o.Saved+1-next > maxBehind, next <= c.log.Floor().Index
 	}
 	return o
+}
+
+// Tenure returns when the stream's epoch began, and whether the log has had an earlier one. If it has ended, ok is false.
+func (s *Stream) Tenure() (began host.Instant, succeeds, ok bool) {
+	c := s.copy
+	c.lock()
+	defer c.unlock()
+	if s.check() != "" {
+		return 0, false, false
+	}
+	return c.lead.began, len(c.log.Branches) > 1, true
 }
 
 // Latest returns the last saved record. Once the gate opens, it is sure that no later active had saved more by now.
