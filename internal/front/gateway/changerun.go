@@ -1,6 +1,10 @@
 package gateway
 
-import "example.com/baton/internal/front/resp"
+import (
+	"time"
+
+	"example.com/baton/internal/front/resp"
+)
 
 // maxRunBytes is how much of a run is read ahead. Redis serves other connections after 16 KiB of one.
 const maxRunBytes = 256 << 10
@@ -66,7 +70,13 @@ func (c *client) unlistCurrent() {
 	c.changes.current = queuedChange{}
 }
 
+// endRun is for a client that is ending, or whose socket is full. The second may last only a moment.
 func (c *client) endRun() {
+	const deafTime = 250 * time.Millisecond
+	if until := c.WroteAt.Add(deafTime); c.changes.underWay() && c.out.blocked && !c.Closing() && !c.gone && c.worker.now < until {
+		c.task.RunBy(until)
+		return
+	}
 	for c.changes.underWay() {
 		c.advanceRun()
 	}
