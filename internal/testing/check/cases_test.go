@@ -63,10 +63,18 @@ func writtenCases() map[string]struct {
 	fault := func(from, to int64, nodes ...string) check.Event {
 		return check.Event{Kind: check.KindFault, Source: "x", Sent: from * 1e6, Got: to * 1e6, Nodes: nodes}
 	}
+	setElsewhere := func(ms int64) check.Event {
+		return with(set, func(e *check.Event) {
+			e.Node, e.Sent, e.Mark, e.Commands = "b:1", ms*1e6, "<1>", [][]string{{"SET", "k", "<1>"}}
+		})
+	}
+	marked := callAt("y", 120, "CHANGES.READ", changes(branch1, 1, "put", "k", "<1>", 0, 5))
 	return map[string]struct {
 		events []check.Event
 		want   check.Rule
 	}{
+		"another node takes a write":      {written(0, open, setElsewhere(100), marked), check.RuleOneActive},
+		"it had it before the branch":     {written(0, open, setElsewhere(10), marked), ""},
 		"a stale read on another machine": {written(time.Millisecond, set, miss), check.RuleLinearizable},
 		"unless the clocks could hide it": {written(30*time.Millisecond, set, miss), ""},
 		"a write in doubt may land late":  {written(0, doubt, miss, callAt("y", 900, "GET k", "v")), ""},

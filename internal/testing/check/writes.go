@@ -17,6 +17,7 @@ func (k *checker) checkWrites(p *partition) {
 			actives[branch] = other
 		}
 	}
+	seen := p.branchesSeen()
 	for _, c := range p.calls {
 		switch change := p.marks[c.Mark]; {
 		case change == nil:
@@ -24,7 +25,7 @@ func (k *checker) checkWrites(p *partition) {
 		case c.Fate == refused:
 			k.violate(RuleRefused, "partition %d: a refused write is in the stream", p.id).by(c, change.first)
 		case c.Fate == answered && change.Seq > 0:
-			if saved.add(k, c, change.Seq); !c.Relayed && !k.mayBeForwarded(c) {
+			if saved.add(k, c, change.Seq); !c.Relayed && !k.mayBeForwarded(c) && seen[change.branch] <= c.sent {
 				served(change.branch, c)
 			}
 		}

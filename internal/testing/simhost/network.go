@@ -23,6 +23,7 @@ type link struct {
 	from, to      *Machine
 	cut           bool
 	delay, jitter time.Duration // added to the world's
+	clearAt       time.Duration // when the last packet that they have held up arrives
 }
 
 func (w *World) link(from, to *Machine) *link {
@@ -42,7 +43,11 @@ func (l *link) latency() time.Duration {
 	if l.open() {
 		queued = max(queued, l.to.Port.pass(w.now))
 	}
-	return queued + w.Delay + l.delay + w.upTo(w.Jitter+l.jitter)
+	took := queued + w.Delay + l.delay + w.upTo(w.Jitter+l.jitter)
+	if l.delay+l.jitter > 0 {
+		l.clearAt = max(l.clearAt, w.now+took)
+	}
+	return took
 }
 
 // Port is a way onto the network that takes one packet at a time, in or out. Machines may share one.
@@ -106,6 +111,11 @@ func (w *World) HealAll() {
 func (w *World) Slow(from, to *Machine, delay, jitter time.Duration) {
 	l := w.link(from, to)
 	l.delay, l.jitter = delay, jitter
+}
+
+// StillSlowFor returns for how long packets that Slow has delayed are on their way, and so hold up their connections.
+func (w *World) StillSlowFor(from, to *Machine) time.Duration {
+	return max(w.link(from, to).clearAt-w.now, 0)
 }
 
 func (w *World) releaseHeld() {

@@ -135,7 +135,11 @@ func delayGateway(c *cluster, s *server) {
 	}
 	c.tracef("*** slowing %s to %s", a.Name(), b.Name())
 	c.world.Slow(a, b, c.anyUpTo(2*time.Second, 4), c.anyUpTo(200*time.Millisecond, 6))
-	c.forAWhile("fault: gateway delayed", func() { c.world.Slow(a, b, 0, 0) })
+	arrived := c.record.Fault("packets are late")
+	c.forAWhile("fault: gateway delayed", func() {
+		c.world.Slow(a, b, 0, 0)
+		c.world.After(c.world.StillSlowFor(a, b), arrived)
+	})
 }
 
 func resetGateway(c *cluster, _ *server) {
