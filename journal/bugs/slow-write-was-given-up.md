@@ -1,21 +1,25 @@
 # A pop that was only slow lost its element, and a starved gateway gave `UNKNOWN`
 
-**Found by** the fleet's surges, and by an independent tester of clients (a model).
+**Found by** the fleet's surges, and by an independent tester of clients (a model). New simulator seeds found the fault in the first fix.
 
 **How it showed.** With no fault, 400 workers each popped a job of 1 MB over a link of 1 Gbit/s. About 21 got `UNKNOWN`, and those jobs were gone. A gateway on a starved core gave 813 `UNKNOWN`s in 12 s.
 
-**Cause.** A gateway gave a write up at its timeout, even if it had only just sent it, or the answer was in its socket. No window can foresee a reply's size, or a machine's sudden slowness.
+**Cause.** A gateway gave a write up at its timeout, even if it had only just sent it, or the answer was arriving. No window can foresee a reply's size. A node handed large pops back only if one partition had 32 MiB of them.
 
-**Fix.** A pop that has been sent is awaited past its timeout while its link delivers late answers. Any write but a transaction across partitions is, while the gateway itself runs late. Silence is no such sign, and none counts after a fault that the gateway has seen.
+**The first fix** awaited a pop for as long as its link delivered late answers. A delayed link does that too, so 2 of 900 seeds broke `P8 prompt`.
 
-**Tests.** `TestAPopThatIsOnlySlowGetsItsElement` and `TestAGatewayThatRunsLateLeavesNoWriteInDoubt`.
+**Fix.**
 
-**Cost.** Such a write is answered late, so a client may give up first and send it again.
+- A node hands back writes with large replies once they have waited for 200 ms. The gateway refuses those that have less time left than that took.
+- A write that was sent late, behind commands of its connection that were answered, gets its timeout from its turn, as P8 allows. That adds at most half a timeout.
+- One whose time runs out while its gateway stands still gets a tenth of the timeout afterwards.
+- A write that may have popped, now also a script or transaction, is awaited past the timeout only while large replies fill its link.
 
-**What is left.** A slow node or link still leaves other writes in doubt, among them scripts and transactions that pop, and a pop whose link completes no answer before its timeout. `TestKnownIssueAWriteThatIsOnlySlowIsLeftInDoubt` shows it.
+**Result.** In three runs of that burst beside 60 other writers, all 400 pops had their answer in 1.7 s, and nobody got `UNKNOWN`. Without the node's part, 5 or 6 of the other writes did. The starved gateway gave none in two runs of 30 s.
 
-**What was tried.** A build awaited all those too. A starved node then gave no `UNKNOWN` in 12 s, against 38,717, in one run each. But its slowest pipeline took 8.3 s, against 3.8, and 2 of 100 simulator seeds broke `P8 prompt`. With transactions across partitions, and after faults, 6 or 7 of 40 did. No gateway can keep both promises: once a write has left and no answer has come by the timeout, a run in which it was applied looks like one in which it was not.
+**Tests.** Those of the gateway's `slowness_test.go`.
 
-The code that was not kept is [a patch](../patches/await-slow-writes.patch).
+**Cost.** Over half of that burst is refused as `Overloaded`. A pop that is awaited past the timeout may outlast its client's.
 
-What was kept breaks `P8 prompt` too, more rarely. At eb9cd505, 2 of 900 seeds answered a pop up to 150 ms late, at a timeout of 200 ms: 8400014 of `transactions` and 8400127 of `sweeps`. The rule is unchanged. The fix stays, since a lost element is the worse bug.
+**What is left.** A link that cannot carry its node's 8 MiB of unsent replies within the timeout still leaves the writes behind those in doubt, as does a node that suddenly gets that slow. No gateway can keep both promises there: once a write has left and no answer has come by the timeout, a run in which it was applied looks like one in which it was not.
+A build that awaited them gave no `UNKNOWN` in 12 s on a starved node, against 38,717. But its slowest pipeline took 8.3 s, against 3.8, and 2 of 100 seeds broke `P8 prompt`.

@@ -78,8 +78,7 @@ type link struct {
 
 	quietSince host.Instant // 0 while no answer is owed
 	pinged     bool
-	lag        lag
-	pulseAt    host.Instant // or 0
+	intake     intake
 }
 
 func newLink(a *account, addr string) *link {
@@ -184,7 +183,7 @@ func (l *link) fail(why error) {
 	}
 	l.trouble, a.trouble, l.redialAt, l.redial = why, why, a.now.Add(l.redial), min(max(2*l.redial, firstRedial), longest)
 	followed := l.identified
-	l.identified, l.lag, l.pulseAt = false, lag{}, 0
+	l.identified, l.intake = false, intake{}
 	l.socket, l.out, l.up, l.greeted, l.version, l.refollowAt, l.quietSince, l.pinged = nil, outbox{}, false, false, 0, 0, 0, false
 	for i := range a.queues {
 		if q := &a.queues[i]; q.link == l {
@@ -331,7 +330,9 @@ func (l *link) mindSilence(now host.Instant) {
 
 // listen takes whatever the node has sent. It never waits for a client.
 func (l *link) listen() error {
+	had := len(l.socket.Input())
 	heard, readErr := l.socket.Fill()
+	came := len(l.socket.Input()) - had
 	if heard {
 		if a := l.account; l.quietSince != 0 && l.flying >= crowd && a.now.Sub(l.quietSince) >= max(a.period(), a.cfg.RefuseAfter) {
 			a.excuse(a.now.Sub(l.quietSince)) // the node has stalled, or this gateway has
@@ -349,6 +350,9 @@ func (l *link) listen() error {
 			break
 		}
 		l.socket.Take(n)
+	}
+	if heard {
+		l.intake.note(l.account.worker, came, len(l.socket.Input()))
 	}
 	return readErr
 }

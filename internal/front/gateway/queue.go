@@ -262,9 +262,7 @@ func (q *queue) number(r *request) bool {
 func (q *queue) rewind() {
 	q.account.counts.resent.Add(uint64(q.flying))
 	q.landFrom(q.head)
-	if q.unsent, q.upset = q.head, q.head != nil; q.upset {
-		q.account.faultAt = q.account.now
-	}
+	q.unsent, q.upset = q.head, q.head != nil
 }
 
 // landFrom stops waiting for the answers to a request and those behind it. The caller must then set unsent.
@@ -359,7 +357,6 @@ func (q *queue) pauseFor(d time.Duration) {
 // finish ends the head, which has been answered.
 func (q *queue) finish(r *request, a *once.Answer) {
 	reply := a.Bytes
-	q.link.lag.note(q.account.worker, r.sentAt, q.account.cfg.Timeout/4)
 	if q.upset && r.due != 0 {
 		q.account.excuse(q.account.now.Sub(r.due) + q.account.cfg.Timeout)
 		q.upset = false

@@ -99,9 +99,9 @@ func (q *queue) beginRecall(alike map[uint64]bool) {
 
 // rewindCalmly is rewind for a cause that is no fault.
 func (q *queue) rewindCalmly() {
-	upset, faultAt := q.upset, q.account.faultAt
+	upset := q.upset
 	q.rewind()
-	q.upset, q.account.faultAt = upset, faultAt
+	q.upset = upset
 }
 
 // awaitRoom is called when the head has been refused for a full disk.
@@ -195,7 +195,7 @@ func (q *queue) endRecall() {
 	case c.forLoan:
 		q.refuseWithin(min(c.took*3/2, q.account.cfg.Timeout/12), errUnavailable)
 	default:
-		q.refuseTheLate()
+		q.refuseTheLate(c.took)
 	}
 	if q.head == nil || c.forRoom {
 		return
@@ -231,10 +231,11 @@ func (q *queue) passThoseThatAwaitLoans(void bool) {
 }
 
 // refuseTheLate refuses the writes that are too near their timeout to be handed back once more, since those would end in
-// doubt. None has a number.
-func (q *queue) refuseTheLate() {
+// doubt. None has a number. took is how long the last hand-back did.
+func (q *queue) refuseTheLate(took time.Duration) {
 	w := q.account.worker
-	if refused := q.refuseWithin(w.answerTime(), errOverloaded); refused || w.now < q.strainedUntil {
+	needed := min(max(took*3/2, w.answerTime()), 2*w.answerTime())
+	if refused := q.refuseWithin(needed, errOverloaded); refused || w.now < q.strainedUntil {
 		q.strainedUntil = w.now.Add(w.cfg.Timeout)
 	}
 }

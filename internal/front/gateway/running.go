@@ -37,7 +37,7 @@ func (q *queue) noteRunning(a *once.Answer) {
 	q.renewTimeout()
 	first := max(q.floor, script.number+1) // of the numbers behind it
 	if q.takeBack(script, a.Waiting(), first); q.nextNumber <= first && !q.opening {
-		q.refuseTheLate() // or they could be sent with too little time left
+		q.refuseTheLate(0) // or they could be sent with too little time left
 	}
 }
 

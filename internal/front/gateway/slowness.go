@@ -1,86 +1,96 @@
 package gateway
 
-// A write that has been sent can be given up only by calling it UNKNOWN, which also loses whatever it has popped. That is
-// right in an outage, which has no end in sight. But a gateway that is itself running late has not given its nodes their
-// time, so it awaits its writes past their timeout. It does the same for a pop whose link delivers late answers.
-// Silence is no such sign, and none counts after a fault, so an outage is still answered in time.
+// A write that has been sent can be given up only by calling it UNKNOWN, which also loses whatever it has popped.
+// So it is awaited for longer than a command that can still be refused, in three cases:
+//
+//   - It has spent its time waiting for its client's earlier commands, and those were answered.
+//   - The gateway has just stood still, so it may only now have sent the write, or have yet to read its answer.
+//   - It may have popped an element, and its answer is behind large replies that are arriving. Only this keeps a
+//     running gateway past the promised time. A delayed link or a stalled node does not look like that.
 
 import (
-	"time"
+	"cmp"
 
 	"example.com/baton/internal/platform/host"
 )
 
 // giveUpAt is when to stop waiting for the client's oldest request.
 func (c *client) giveUpAt() host.Instant {
-	due := c.headDue()
-	w := c.worker
-	if metFault := w.faultAt != 0 && due.Sub(w.faultAt) < 2*w.cfg.Timeout; w.now < due || metFault || !c.head.writes() {
+	r, due, timeout := c.head, c.headDue(), c.worker.cfg.Timeout
+	if c.worker.now < due || !r.wouldBeInDoubt() {
 		return due
 	}
-	return max(due, c.slowUntil(c.head))
+	if c.timedOutAt < c.turnAt { // but not for ever longer, since some clients time a whole pipeline
+		due = max(due, min(c.turnAt.Add(timeout), due.Add(timeout/2)))
+	}
+	if s := c.worker.standstill; s.began <= due {
+		due = max(due, s.ended.Add(timeout/10))
+	}
+	if q := r.queue; r.mayPop && q != nil && !q.upset {
+		due = max(due, q.link.intake.fullUntil)
+	}
+	return due
 }
 
-// slowUntil returns for how long a write counts as only slow. That is 0 for one that can still be refused.
-func (c *client) slowUntil(r *request) host.Instant {
+func (r *request) wouldBeInDoubt() bool {
 	switch {
 	case r.gather != nil:
-		return r.gather.slowUntil()
-	case r.sending != nil && !r.sending.post.refusable():
-		return c.worker.ownLag.until
+		return r.gather.wouldBeInDoubt()
 	case r.sending != nil:
-		r = r.sending.post.letter
+		return !r.sending.post.refusable() || r.sending.post.letter.number != 0
 	}
-	if r.number == 0 || r.crossing != nil { // the outage of a crossing's lender would look like slowness
-		return 0
-	}
-	return r.queue.slowUntil(r.spec != nil && r.spec.HandsOver)
+	return r.writes() && r.number != 0
 }
 
-// slowUntil is 0 for one that has parts yet to queue, which could take many timeouts.
-func (g *gather) slowUntil() (until host.Instant) {
-	begun := g.changed
+func (g *gather) wouldBeInDoubt() bool {
 	for _, p := range g.parts[:g.begun] {
-		if p.request != nil {
-			begun, until = begun || p.number != 0, max(until, p.queue.slowUntil(false))
+		if p.request != nil && p.writes() && p.number != 0 {
+			return true
 		}
 	}
-	if !begun || g.begun < len(g.parts) {
-		return 0
-	}
-	return until
+	return g.changed
 }
 
-func (q *queue) slowUntil(pops bool) host.Instant {
-	l := q.link
-	if !l.up || q.pause != 0 { // it has been refused
-		return 0
-	}
-	if l.takePulse(); pops {
-		return max(l.lag.until, q.account.ownLag.until)
-	}
-	return q.account.ownLag.until
+// intake tells whether replies fill a link: they come in bulk, and for most of the time one is half read.
+type intake struct {
+	bytes, halfRead meter
+	halfReadAt      host.Instant // or 0
+	fullUntil       host.Instant
 }
 
-// lag says until when others may be as slow as something that has been.
-type lag struct{ until host.Instant }
-
-// note is called when something that began at a time has got through. It may take so long without being slow.
-func (g *lag) note(w *worker, began host.Instant, usual time.Duration) {
-	if took := w.now.Sub(began); began != 0 && took >= usual {
-		g.until = max(g.until, w.now.Add(min(2*took, w.cfg.Timeout)))
+// note is called after each read that has brought some bytes, and left others for the rest of their reply.
+func (in *intake) note(w *worker, bytes, left int) {
+	period := w.period()
+	bulk := in.bytes.add(bytes, w.now, period) >= heavyWeight
+	if in.halfReadAt != 0 && in.halfRead.add(int(w.now.Sub(in.halfReadAt)), w.now, period) >= int(period/2) && bulk {
+		in.fullUntil = w.now.Add(w.cfg.Timeout / 4) // in which TCP can resend a packet
+	}
+	if in.halfReadAt = 0; left > 0 {
+		in.halfReadAt = w.now
 	}
 }
 
-// takePulse keeps a timer running while the link owes answers, which shows when the gateway itself is late.
+// standstill is the last time that a worker could not run. A timer shows that by being late.
+type standstill struct {
+	began, ended host.Instant
+	pulseAt      host.Instant // or 0
+}
+
+// takePulse keeps that timer running while the link owes answers.
 func (l *link) takePulse() {
-	w := l.account.worker
-	if w.ownLag.note(w, l.pulseAt, w.period()); l.flying == 0 {
-		l.pulseAt = 0
+	if w := l.account.worker; l.flying > 0 {
+		w.standstill.pulseAt = cmp.Or(w.standstill.pulseAt, w.now.Add(w.period()))
+		l.task.RunBy(w.standstill.pulseAt)
+	}
+}
+
+// note is called at the start of each round.
+func (s *standstill) note(w *worker) {
+	if s.pulseAt == 0 || w.now < s.pulseAt {
 		return
 	}
-	if l.pulseAt <= w.now {
-		l.pulseAt = w.now.Add(w.period())
+	if w.now.Sub(s.pulseAt) >= w.period() {
+		s.began, s.ended = s.pulseAt.Add(-w.period()), w.now
 	}
-	l.task.RunBy(l.pulseAt)
+	s.pulseAt = 0
 }

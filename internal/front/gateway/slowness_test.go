@@ -43,16 +43,75 @@ func TestASlowPopIsGivenUpOnceItsNodeFallsSilent(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAWriteThatIsOnlySlowIsLeftInDoubt(t *testing.T) {
-	reply := newWorld(t, gateway.Config{}).dialSlowly().send("RPUSH q next").expect(":1").next()
-	known.Issue(t, strings.HasPrefix(reply.Text, "UNKNOWN"), "it got %s", reply)
+func TestAWriteThatWaitedForItsTurnIsNotLeftInDoubt(t *testing.T) {
+	newWorld(t, gateway.Config{}).dialSlowly().send("RPUSH q next").expect(":1", ":2")
+}
+
+func TestAPopOnADelayedLinkIsAnsweredAtItsTimeout(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	popper, other := w.dial().says("RPUSH q job", ":1"), w.dial().says("LLEN q", ":1")
+	w.Slow(w.active("q"), w.front, time.Second, 0)
+	other.send("LLEN q")
+	w.pass(100 * ms)
+	w.Slow(w.active("q"), w.front, 2*time.Second, 0)
+	w.takesAtMost(gateway.DefaultTimeout+10*ms, func() { popper.says("LPOP q", "-UNKNOWN…") })
+}
+
+// The write needs an id first, so it leaves only when the gateway runs again.
+func TestAWriteThatAStandstillHeldBackGetsTimeForItsAnswer(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	c := w.dial().says("GET a", "_")
+	w.Slow(w.active("a"), w.front, 100*ms, 0)
+	c.send("INCR a")
+	w.pass(50 * ms)
+	w.front.Process().Pause()
+	w.pass(1700 * ms)
+	w.front.Process().Resume()
+	c.expect(":1")
+}
+
+func TestAnElementThatIsArrivingIsAwaited(t *testing.T) {
+	job := strings.Repeat("x", 2<<20)
+	c := newWorld(t, gateway.Config{}).dialThroughNarrowLinks(1200)
+	for _, pop := range [][]string{{"LPOP q"}, inMulti("LPOP q")} {
+		c.says("RPUSH q "+job, ":1")
+		if reply := c.send(pop...).lastOf(len(pop)).String(); !strings.Contains(reply, job) {
+			t.Errorf("%v got %.60s", pop, reply)
+		}
+	}
 }
 
 func TestKnownIssueASlowPopIsAnsweredAfterTheTimeout(t *testing.T) {
 	w := newWorld(t, gateway.Config{})
-	c := w.dialSlowly()
+	c := w.dialThroughNarrowLinks(1200).says("RPUSH q "+strings.Repeat("x", 2<<20), ":1")
 	began := w.Now()
-	c.send("LPOP q").expect(":1").next()
+	c.send("LPOP q").next()
 	took := w.Now() - began
 	known.Issue(t, took > gateway.DefaultTimeout*11/10, "it took %v", took)
+}
+
+// dialThroughNarrowLinks has each byte from a node take some time.
+func (w *world) dialThroughNarrowLinks(byteTime time.Duration) *conn {
+	for _, m := range w.machines {
+		m.ByteTime = byteTime
+	}
+	w.front.Process().ResetConnections(1)
+	w.pass(100 * ms)
+	return w.dial()
+}
+
+func TestABurstOfLargePopsIsRefusedBeforeItLeavesAWriteInDoubt(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	c := w.dialThroughNarrowLinks(70).says("RPUSH q "+strings.Repeat("x", 500<<10), ":1")
+	var poppers []*conn
+	for range 60 {
+		poppers = append(poppers, w.dial())
+	}
+	for _, popper := range poppers {
+		popper.send("RPOPLPUSH q q")
+	}
+	w.pass(10 * ms)
+	if reply := c.send("INCR {q}n").next(); !strings.HasPrefix(reply.Text, "UNAVAILABLE Overloaded") {
+		t.Errorf("a write behind them got %s", reply)
+	}
 }

@@ -27,8 +27,7 @@ type worker struct {
 	overload   overload
 	replySizes replySizes
 	heat       heat
-	ownLag     lag
-	faultAt    host.Instant // when a queue last had to send its requests again
+	standstill standstill
 
 	spare    []*request
 	lent     lentOutbox
@@ -90,7 +89,10 @@ func (w *worker) accountsInOrder() []*account {
 }
 
 // StartRound implements loop.Batcher.
-func (w *worker) StartRound() { w.now = w.host.Now() }
+func (w *worker) StartRound() {
+	w.now = w.host.Now()
+	w.standstill.note(w)
+}
 
 // EndRound implements loop.Batcher. Links go first, so that the nodes work while clients are answered.
 // Closing a client may give a link more to write.

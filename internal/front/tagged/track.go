@@ -199,9 +199,14 @@ func (tr *track) holdsOthersUp(v partition.Verdict) bool {
 // ofGateway reports whether requests may be handed back. Any other client would only send the same again.
 func (tr *track) ofGateway() bool { return tr.Client.Labels().Name == "gateway" }
 
-// floods reports whether the requests that are queued look set to get more than their gateway has room for.
+// floods reports whether the requests that are queued look set to get more than their gateway has room for. Once they
+// have been kept waiting, that is little, since the link is narrow or shared with other such tracks.
 func (tr *track) floods() bool {
-	return min(tr.replyBytes[0], tr.replyBytes[1])*len(tr.queue) > maxComingBytes && tr.ofGateway()
+	room := maxComingBytes
+	if tr.Request.Now.Sub(tr.arrived) >= once.HoldUpTime {
+		room = maxTrackReplyBytes
+	}
+	return min(tr.replyBytes[0], tr.replyBytes[1])*len(tr.queue) > room && tr.ofGateway()
 }
 
 // perform is the first step of a request.

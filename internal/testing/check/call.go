@@ -19,11 +19,12 @@ type notes struct {
 	Margin int64 // how far its clock may be from the others
 	Fate   outcome
 
-	Relayed     bool    // by a gateway
-	Turn        backlog // of its connection to the gateway, before it
-	Role        role
-	Crosses     bool // it is atomic across groups, or a part of such a call
-	Forwardable bool // by a node, whatever its connection sent later
+	Relayed      bool    // by a gateway
+	Turn         backlog // of its connection to the gateway, before it
+	Role         role
+	Crosses      bool // it is atomic across groups, or a part of such a call
+	Forwardable  bool // by a node, whatever its connection sent later
+	FollowsDoubt bool // so its gateway may have started it late
 }
 
 // role says what a call on a partition's shelf is there for.
