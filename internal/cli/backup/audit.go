@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -17,11 +18,12 @@ import (
 // An audit looks now and then for all that the newest mark needs. A bucket's rule on age, say, may have deleted an older
 // object, or a disk may have damaged it, and no later mark of that set could then be restored.
 type audit struct {
-	store objects.Store
-	known map[markName]needs // so that a round need not read every mark
-	loss  atomic.Pointer[lostSet]
-	round int64
-	next  int // the object whose bytes are read next
+	store  objects.Store
+	known  map[markName]needs // so that a round need not read every mark
+	loss   atomic.Pointer[lostSet]
+	round  int64
+	next   int   // the object whose bytes are read next
+	weight int64 // of all objects, in the last round
 }
 
 // needs is what a mark adds to those of the one before.
@@ -112,21 +114,29 @@ func (u *audit) walk(ctx context.Context, last *link) (marks []string, bundles [
 	return marks, bundles, nil
 }
 
-// auditBytes is about how much is read in each round, since a bucket charges for that.
+// auditBytes is about how much more is read in each round than has been added, since a bucket charges for that.
 const auditBytes = 64 << 20
 
-// checkSomeDigests goes on where the last round stopped.
+// checkSomeDigests goes on where the last round stopped. It must gain on the new bundles, or it would never begin again.
 func (u *audit) checkSomeDigests(ctx context.Context, all []bundle) error {
-	for left, bytes := len(all), int64(0); left > 0 && bytes < auditBytes; left-- {
+	var weight int64
+	for _, b := range all {
+		weight += b.auditWeight()
+	}
+	share := auditBytes + max(0, weight-cmp.Or(u.weight, weight))
+	u.weight = weight
+	for left, bytes := len(all), int64(0); left > 0 && bytes < share; left-- {
 		u.next %= len(all)
 		b := all[u.next]
-		u.next, bytes = u.next+1, bytes+max(b.Bytes, markWeight/16)
+		u.next, bytes = u.next+1, bytes+b.auditWeight()
 		if err := b.checkDigest(ctx, u.store); err != nil {
 			return err
 		}
 	}
 	return nil
 }
+
+func (b bundle) auditWeight() int64 { return max(b.Bytes, markWeight/16) }
 
 func (b bundle) checkDigest(ctx context.Context, store objects.Store) error {
 	object, err := store.Get(ctx, b.Name)

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"crypto/sha256"
 	"os"
 	"testing"
 
@@ -31,6 +32,30 @@ func TestAnAuditFindsDamageInAMarkThatItHasReadBefore(t *testing.T) {
 		t.Fatal(err)
 	}
 	if _, _, err := u.walk(t.Context(), &last); !isLost(err) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAnAuditReturnsToTheSnapshotsOfAnArchiveThatGrowsFast(t *testing.T) {
+	store := objects.Folder(t.TempDir())
+	write := func(name, content string) bundle {
+		if err := os.WriteFile(store.Path(name), []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return bundle{name, auditBytes, sha256.Sum256([]byte(content))}
+	}
+	u, records := &audit{store: store}, write("records", "sound")
+	all := []bundle{write("snapshot", "sound"), records, records}
+	err := u.checkSomeDigests(t.Context(), all)
+	if err != nil {
+		t.Fatal(err)
+	}
+	write("snapshot", "damaged")
+	for round := 0; round < 3 && err == nil; round++ {
+		all = append(all, records, records)
+		err = u.checkSomeDigests(t.Context(), all)
+	}
+	if !isLost(err) {
 		t.Errorf("got %v", err)
 	}
 }
