@@ -72,7 +72,7 @@ func TestAMomentBeforeARestoredClustersFirstUseOfADatabase(t *testing.T) {
 	dir, app := d.backUp(), gatewayApp(t, d.Cluster, 0)
 	d.must(app.Set(d.ctx, "before", 1, 0).Err())
 	moment := succeeds(app.Time(d.ctx).Result())(t).Add(50 * time.Millisecond)
-	soon(t, "the moment", func() bool { return app.Time(d.ctx).Val().After(moment.Add(50 * time.Millisecond)) })
+	soon(t, "the moment", func() bool { return app.Time(d.ctx).Val().After(moment.Add(lull)) })
 	d.must(gatewayApp(t, d.Cluster, 3).Set(d.ctx, "after", 1, 0).Err())
 	d.says("wrote 1 key in 4 partitions", "restore", dir, "--from", d.Addrs()[0], "--at", fmt.Sprint(moment.UnixMilli()), "--dry-run")
 }

@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -30,7 +31,37 @@ func TestARestoreToAMomentKeepsTransactionsWhole(t *testing.T) {
 	moment := fmt.Sprint(time.Now().UnixMilli())
 	goOn()
 	d.must(w.stop())
-	wantOneMoment(t, least, dir, "--from", d.Addrs()[0], "--at", moment)
+	wantOneMoment(t, least, dir, "--from", d.Addrs()[0], "--at", moment, "--accept-uneven")
+}
+
+func TestABusyMomentIsRefusedAndAWholeOneNamed(t *testing.T) {
+	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 4})
+	dir, app := d.backUp(), gatewayApp(t, d.Cluster, 0)
+	sell := func(from, to int) {
+		for i := from; i < to; i++ {
+			d.must(app.Set(d.ctx, fmt.Sprint(i), "sold", 0).Err())
+		}
+	}
+	now := func() time.Time { return succeeds(app.Time(d.ctx).Result())(t) }
+	sell(0, 10)
+	quiet := now()
+	soon(t, "a lull", func() bool { return now().After(quiet.Add(lull)) })
+	sell(10, 100)
+	busy := now()
+	for now().Before(busy.Add(quietAround)) {
+		sell(100, 110)
+	}
+	at := func(moment any, flags ...string) []string {
+		return append([]string{"restore", dir, "--from", d.Addrs()[0], "--dry-run", "--at", fmt.Sprint(moment)}, flags...)
+	}
+	out, err := d.RunCLI(d.ctx, at(busy.UnixMilli())...)
+	named := regexp.MustCompile(`whole moments before it are: (\S+Z)`).FindStringSubmatch(fmt.Sprint(out, err))
+	if err == nil || named == nil {
+		t.Fatalf("got %q and %v", out, err)
+	}
+	d.says("wrote 10 keys", at(named[1])...)
+	d.says("by each partition's own clock", at(busy.UnixMilli(), "--accept-uneven")...)
+	d.refuses("without its cause", at(busy.UnixMilli())...)
 }
 
 func TestARecoveryThatTearsTransactionsAsksFirst(t *testing.T) {

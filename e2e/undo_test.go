@@ -40,8 +40,8 @@ func gatewayApp(t *testing.T, c *testcluster.Cluster, database int) *redis.Clien
 	return app
 }
 
-// quietAround is more than a partition's clock can lag after a failover.
-const quietAround = 400 * time.Millisecond
+// quietAround is more than a partition's clock can lag after a failover, and lull is that much more than a restore needs.
+const quietAround, lull = 400 * time.Millisecond, 1400 * time.Millisecond
 
 func TestAFlushAllUnderLoadIsUndone(t *testing.T) {
 	ctx, dir := t.Context(), filepath.Join(t.TempDir(), "backup")
@@ -80,7 +80,7 @@ func TestAFlushAllUnderLoadIsUndone(t *testing.T) {
 	stop()
 	time.Sleep(quietAround)
 	quiet, want := succeeds(app.Time(ctx).Result())(t), contents(t, app)
-	time.Sleep(quietAround)
+	time.Sleep(lull - quietAround)
 	stop = churnSeats(t, appOf(t, old))
 	o.bounce(2)
 	noError(t, inDatabase(app, 3).Set(ctx, "a", "after the quiet moment", 0).Err())
@@ -142,7 +142,7 @@ func TestAFlushAllUnderLoadIsUndone(t *testing.T) {
 	noError(t, first.Close())
 
 	// Then to the last good moment, in two steps, of which the second needs no old cluster.
-	second, args := testcluster.New(t, testcluster.Options{Nodes: 3, NoInit: true}), []string{"restore", dir, "--from", from, "--at", fmt.Sprint(lastGood)}
+	second, args := testcluster.New(t, testcluster.Options{Nodes: 3, NoInit: true}), []string{"restore", dir, "--from", from, "--at", fmt.Sprint(lastGood), "--accept-uneven"}
 	o = operate(t, second)
 	o.cli(append(args, "--dry-run")...)
 	noError(t, old.Close())

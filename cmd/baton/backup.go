@@ -156,7 +156,10 @@ func describeBackup(m *backup.Manifest) string {
 	total, asOf := m.Total(), m.Began.UTC().Format(time.RFC3339)
 	if m.AtMs != 0 {
 		asOf = backup.FormatTime(m.AtMs)
-	} else if !m.Marked {
+	}
+	if !m.Marked && m.Source != 0 {
+		asOf += ", by each partition's own clock"
+	} else if !m.Marked && m.AtMs == 0 {
 		asOf += " or later, each partition at its own moment"
 	}
 	return fmt.Sprintf("%s %s in %s (%s) of cluster %s, as of %s",

@@ -20,7 +20,7 @@ import (
 type moment struct {
 	at, occurrence, into string
 	from                 settings.Addrs
-	dryRun               bool
+	dryRun, acceptUneven bool
 }
 
 func addMomentFlags(flags *pflag.FlagSet) *moment {
@@ -30,6 +30,7 @@ func addMomentFlags(flags *pflag.FlagSet) *moment {
 	flags.Var(&w.from, "from", "client addresses of some nodes of the cluster that has the history since the backup")
 	flags.StringVar(&w.into, "into", "", "new folder for the backup as of --at (default: beside DEST)")
 	flags.BoolVar(&w.dryRun, "dry-run", false, "create no cluster: say how far back --from can go and, with --at, only write that folder")
+	flags.BoolVar(&w.acceptUneven, "accept-uneven", false, "with --from: go to --at though the cluster was busy then, so that a write may be kept without one from just before")
 	return w
 }
 
@@ -41,6 +42,8 @@ func (w *moment) prepare(ctx context.Context, o *operator.Operator, dir string, 
 		return nil, fmt.Errorf("--at: %w", err)
 	case w.into != "" && len(w.from) == 0:
 		return nil, errors.New("--into needs --from and --at")
+	case w.acceptUneven && len(w.from) == 0:
+		return nil, errors.New("--accept-uneven needs --from and --at")
 	case w.occurrence != "" && w.occurrence != backup.First && w.occurrence != backup.Last:
 		return nil, fmt.Errorf("--occurrence must be first or last, not %q", w.occurrence)
 	case w.at == "" && (w.into != "" || w.occurrence != "" || len(w.from) > 0 && !w.dryRun):
@@ -80,6 +83,9 @@ func (w *moment) bringForward(ctx context.Context, o *operator.Operator, dir str
 	source := o.Client.At(w.from...)
 	earlier, err := backup.ReadManifest(ctx, into)
 	again := err == nil && earlier.Source == m.ID && earlier.AtMs == atMs && earlier.Occurrence == w.occurrence
+	if again && !earlier.Marked && !w.acceptUneven {
+		return nil, fmt.Errorf("%s may have a write without its cause: remove that folder to have the moment checked, or take that risk with --accept-uneven", into)
+	}
 	if again && slices.Equal(earlier.From, source.Addrs()) {
 		return verify(ctx, o, backup.Open, into, nil, parallel)
 	}
@@ -100,7 +106,7 @@ func (w *moment) bringForward(ctx context.Context, o *operator.Operator, dir str
 		return m, nil // for a dry run
 	}
 	written, err := showing(o, "replayed", func(p *backup.Progress) (*backup.Manifest, error) {
-		return reach.Forward(ctx, backup.Moment{Ms: atMs, Occurrence: w.occurrence}, into, parallel, p)
+		return reach.Forward(ctx, backup.Moment{Ms: atMs, Occurrence: w.occurrence}, w.acceptUneven, into, parallel, p)
 	})
 	if err != nil {
 		return nil, err

@@ -46,6 +46,8 @@ type Reach struct {
 	// The moments that they cover, both included, as Unix milliseconds.
 	EarliestMs, LatestMs int64
 
+	clocksApartMs int64 // at least, just now
+
 	backup *Backup
 	from   []string
 	source *client.Client
@@ -69,10 +71,11 @@ func (b *Backup) Reach(ctx context.Context, source *client.Client, parallel int,
 	}
 	r := &Reach{LatestMs: math.MaxInt64, backup: b, from: from, source: source, status: status}
 	var mu sync.Mutex
+	began, foremostMs, hindmostMs := time.Now(), int64(0), int64(math.MaxInt64) // the clocks, at that time
 	nodes := newActives(source, parallel, progress)
 	defer nodes.close()
 	err = nodes.every(ctx, status, func(ctx context.Context, conn *client.Conn, p int) error {
-		base := b.baseOf(p)
+		base, askedMs := b.baseOf(p), time.Since(began).Milliseconds()
 		s, err := askSequel(ctx, conn, p, base.Branches.At(base.Index), base.Point, 0)
 		if err != nil {
 			return err
@@ -80,8 +83,10 @@ func (b *Backup) Reach(ctx context.Context, source *client.Client, parallel int,
 		mu.Lock()
 		defer mu.Unlock()
 		r.EarliestMs, r.LatestMs = max(r.EarliestMs, timeOfDay(&base)), min(r.LatestMs, s.NowMs)
+		foremostMs, hindmostMs = max(foremostMs, s.NowMs-time.Since(began).Milliseconds()), min(hindmostMs, s.NowMs-askedMs)
 		return nil
 	})
+	r.clocksApartMs = max(0, foremostMs-hindmostMs)
 	if err == nil { // a database may have come into use since the first status, and yet before the latest moment
 		r.status, err = source.Widened(status).StatusOfAllDatabases(ctx)
 	}
@@ -116,7 +121,8 @@ func readSequel(reply any, refused error) (s history.Sequel, _ error) {
 }
 
 // Forward writes the backup as of a moment into a place, which must be new or empty. If it fails it removes its files.
-func (r *Reach) Forward(ctx context.Context, at Moment, into string, parallel int, progress *Progress) (*Manifest, error) {
+// It refuses a moment that is in no lull, unless that is accepted.
+func (r *Reach) Forward(ctx context.Context, at Moment, acceptUneven bool, into string, parallel int, progress *Progress) (*Manifest, error) {
 	switch atMs := at.Ms; {
 	case atMs < r.EarliestMs:
 		return nil, fmt.Errorf("the backup has changes from after %s: use an older one", FormatTime(atMs))
@@ -131,8 +137,12 @@ func (r *Reach) Forward(ctx context.Context, at Moment, into string, parallel in
 	defer nodes.close()
 	m.Source, m.AtMs, m.Occurrence, m.From = r.backup.ID, at.Ms, at.Occurrence, r.from
 	return m, m.fill(ctx, func() error {
-		if err := r.forwardAll(ctx, nodes, m, progress); err != nil {
+		line := newTimeline(r.clocksApartMs)
+		if err := r.forwardAll(ctx, nodes, m, line, progress); err != nil {
 			return err
+		}
+		if !m.Marked && !acceptUneven {
+			return line.refusal(r.EarliestMs, at.Ms)
 		}
 		m.Databases = slices.DeleteFunc(m.Databases, func(d Database) bool { return d.File.Bytes == 0 }) // unused at that moment
 		return m.noteLevel(ctx, r.source.Widened(r.status))
@@ -140,19 +150,22 @@ func (r *Reach) Forward(ctx context.Context, at Moment, into string, parallel in
 }
 
 // forwardAll writes every partition as of m's moment, and then again those that must step back from there.
-func (r *Reach) forwardAll(ctx context.Context, nodes *actives, m *Manifest, progress *Progress) error {
+func (r *Reach) forwardAll(ctx context.Context, nodes *actives, m *Manifest, line *timeline, progress *Progress) error {
 	var mu sync.Mutex
 	var stops map[int]record.Index
-	tails := map[int]*tail{}
+	tails, edges := map[int]*tail{}, map[int]edge{}
 	forward := func(ctx context.Context, conn *client.Conn, p int) error {
-		t, err := r.forward(ctx, conn, p, m, progress, 0, stops[p])
+		state, err := r.forward(ctx, conn, p, m, line, progress, 0, stops[p])
 		for again := (errComesAgain{}); m.Occurrence == Last && errors.As(err, &again); {
-			t, err = r.forward(ctx, conn, p, m, progress, again.index, stops[p])
+			state, err = r.forward(ctx, conn, p, m, line, progress, again.index, stops[p])
+		}
+		if err != nil {
+			return err
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		tails[p] = t
-		return err
+		tails[p], edges[p] = state.tail, state.edge
+		return nil
 	}
 	err := nodes.every(ctx, r.status, forward)
 	if err == nil {
@@ -164,22 +177,26 @@ func (r *Reach) forwardAll(ctx context.Context, nodes *actives, m *Manifest, pro
 	if err != nil {
 		return err
 	}
+	m.Marked = line.isLull(edges)
 	return checkPlaces(tails, stops)
 }
 
 // forward writes one partition of m, as of m's moment or an earlier record.
-func (r *Reach) forward(ctx context.Context, conn *client.Conn, p int, m *Manifest, progress *Progress, again, last record.Index) (*tail, error) {
+func (r *Reach) forward(ctx context.Context, conn *client.Conn, p int, m *Manifest, line *timeline, progress *Progress, again, last record.Index) (*replay, error) {
 	changes, err := newOverlay("")
 	if err != nil {
 		return nil, err
 	}
 	defer changes.close()
 	state := newReplay(r.backup.baseOf(p), changes, Moment{m.AtMs, m.Occurrence}, max(again, last))
-	state.last = last
-	if err := state.run(ctx, conn, p); err != nil || state.base.Index == 0 {
-		return state.tail, err
+	state.last, state.timeline = last, line
+	if !r.backup.Marked && state.base.Seq > 0 { // its own changes may lack their causes
+		state.noteChange(stamp{state.base.TimeMs, timeOfDay(&state.base)})
 	}
-	return state.tail, m.rewrite(ctx, p, progress, &state.base, func(add func([]byte) error) (int64, error) {
+	if err := state.run(ctx, conn, p); err != nil || state.base.Index == 0 {
+		return state, err
+	}
+	return state, m.rewrite(ctx, p, progress, &state.base, func(add func([]byte) error) (int64, error) {
 		var memory int64
 		growth, err := changes.layOver(func(add func([]byte) error) (err error) {
 			memory, err = r.backup.keys(ctx, p, add)

@@ -31,8 +31,13 @@ type replay struct {
 	skipped      *history.Sequel
 	skippedAfter record.Index
 
+	// timeline, unless nil, is told of the changes up to the first that is left out (lull.go).
+	timeline *timeline
+	edge     edge
+
 	read   record.Point
 	branch record.BranchID // of the last record read
+	readMs int64           // likewise
 	passed bool            // some record was after the moment
 	ended  int             // how many of base's loans those have ended
 }
@@ -83,18 +88,43 @@ func (r *replay) add(s *history.Sequel) (done bool, err error) {
 	}
 	r.read.Index = s.First - 1
 	for rec := range s.Run.All() {
+		changes := rec.Seq() != r.read.Seq || commitsChanges(rec)
 		r.read = record.Point{Index: r.read.Index + 1, Seq: rec.Seq()}
 		if err := r.step(rec, s); err != nil {
 			return false, err
 		}
+		if changes && r.seeksEdge() {
+			r.noteChange(stamp{rec.TimeMs(), rec.TimeMs() - s.Branches.SkewAt(r.read.Index)})
+		}
+		r.readMs = rec.TimeMs()
 	}
 	r.branch = s.Branches.At(r.read.Index)
 	skewMs := s.Branches.SkewAt(r.read.Index)
 	mayRecur := slices.ContainsFunc(s.Branches, func(b record.Branch) bool { return b.Index > r.read.Index && b.SkewMs > skewMs })
-	unsure := r.skipped != nil && r.read.Index < r.skipped.LedgerAt || r.ended < len(r.base.Ledger.Loans)
+	unsure := r.skipped != nil && r.read.Index < r.skipped.LedgerAt || r.ended < len(r.base.Ledger.Loans) ||
+		r.seeksEdge() && r.readMs-r.base.Branches.SkewAt(r.base.Index) <= r.at.Ms+r.timeline.lullMs
 	r.tail.loans, r.tail.debts = r.base.Ledger.Loans, r.base.Ledger.Debts
 	r.tail.atTheGap = r.skipped != nil && r.base.Index == r.skippedAfter
 	return r.read.Index >= s.Saved || r.passed && !unsure && (!mayRecur || r.at.Occurrence == First), nil
+}
+
+func commitsChanges(rec record.Record) bool {
+	return rec.HasTie() && rec.Tie().Role() == record.Commits &&
+		slices.ContainsFunc(rec.Debt(0).Shares, func(s record.Share) bool { return len(s.Changes) > 0 })
+}
+
+func (r *replay) seeksEdge() bool { return r.timeline != nil && r.edge.firstOut == stamp{} }
+
+// noteChange is for the last record read.
+func (r *replay) noteChange(at stamp) {
+	if at != r.edge.lastIn {
+		r.timeline.add(at)
+	}
+	if r.base.Index == r.read.Index {
+		r.edge.lastIn = at
+	} else {
+		r.edge.firstOut = at
+	}
 }
 
 func (r *replay) step(rec record.Record, s *history.Sequel) error {
