@@ -8,8 +8,8 @@
 
 **Fix.** The store's cursors are multiples of 1,024, and their low bits carry the node's count of such losses when the walk began. Nothing is remembered.
 
-**What remains.** A walk that spans its node's restart has one chance in 512 of finding the same count, since one of those bits marks a repeat. A cursor must be exact as a JavaScript number, and all its 53 bits are in use, so some two runs of a node must share a mark. To repeat every scan that began in the same quarter of an hour as a restart would give duplicates to scans that met no fault. `TestKnownIssueAScanThatSpansARestartCanPassTheGuard` shows it.
-
 **Test.** `TestScansByTheLatestMapMayShareTheirCursors`.
+
+That count left [a gap at restarts](scan-passed-the-guard-after-a-restart.md).
 
 **Cost.** None.

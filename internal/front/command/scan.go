@@ -4,7 +4,6 @@ import (
 	"math"
 	"strconv"
 	"sync"
-	"time"
 
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/resp"
@@ -14,19 +13,18 @@ import (
 
 // scanner serves SCAN and KEYS. SCAN's cursor stays exact as a JavaScript number:
 //
-//	| when it began: 7 bits | partition: 14 bits | cursor within the partition: 22 bits | repeat: 1 bit | mark: 9 bits |
+//	| stamp: 7 high bits | partition: 14 bits | cursor within the partition: 22 bits | repeat: 1 bit | stamp: 9 low bits |
 //
-// The time counts periods of scanPeriod. It lets a scan of up to 31 hours cover every partition that has left since it began.
-// The last two are package sweep's, and stay the same from page to page.
+// The stamp and the repeat bit are package sweep's, and stay the same from page to page.
 type scanner struct {
 	walk
 	scanOptions // count falls as keys are visited
 	all         bool
 	limits      *auth.Limits
-	began       uint64
 	given       uint64 // SCAN's cursor
-	mark        uint64
-	marked      bool
+	stamp       uint16
+	stamped     bool
+	repeats     bool
 	found       resp.Writer
 	foundCount  int
 	room        *scanRoom
@@ -58,10 +56,8 @@ type seenKey struct {
 }
 
 const (
-	scanPeriod                 = 15 * time.Minute
-	scanPeriods                = 1 << 7
 	repeatBit                  = store.ScanGrain / 2
-	partitionShift, beganShift = 32, 46
+	partitionShift, stampShift = 32, 46
 )
 
 func keys(c *Call) Sweeper {
@@ -78,19 +74,16 @@ func scan(c *Call) Sweeper {
 	if !ok {
 		return nil
 	}
-	now := time.Duration(c.Server.NowMs()) * time.Millisecond
-	period := uint64(now / scanPeriod)
 	s := newScanner(c)
-	s.began, s.given = period%scanPeriods, cursor
+	s.given = cursor
 	if s.scanOptions, ok = c.scanOptions(c.Args[2:], record.None); !ok {
 		return nil
 	}
 	if cursor != 0 {
-		s.began = cursor >> beganShift % scanPeriods
-		s.reach += time.Duration((period-s.began)%scanPeriods)*scanPeriod + now%scanPeriod
-		s.at, s.cursor = int(cursor%(1<<beganShift)>>partitionShift), uint32(cursor)
+		s.stamp, s.repeats = uint16(cursor>>stampShift*repeatBit+cursor%repeatBit), cursor&repeatBit != 0
+		s.at, s.cursor = int(cursor%(1<<stampShift)>>partitionShift), uint32(cursor)
 		s.left = max(0, s.partitions-s.at)
-		s.cursor, s.mark = s.cursor&^(store.ScanGrain-1), cursor%store.ScanGrain
+		s.cursor &^= store.ScanGrain - 1
 	}
 	return s
 }
@@ -204,22 +197,26 @@ func (s *scanner) Cursors() (given, next uint64) {
 	case s.confined:
 		return s.given, uint64(s.cursor)
 	}
-	return s.given, s.began<<beganShift | uint64(s.at)<<partitionShift | uint64(s.cursor&^(store.ScanGrain-1)) | s.mark
-}
-
-// Bears reports whether the scan has a mark, of which only the low bits count. One that is just beginning takes it.
-func (s *scanner) Bears(mark uint64) bool {
-	mark %= repeatBit
-	if s.given == 0 && !s.marked {
-		s.mark, s.marked = mark, true
+	stamp := uint64(s.stamp)
+	next = stamp/repeatBit<<stampShift | uint64(s.at)<<partitionShift | uint64(s.cursor&^(store.ScanGrain-1)) | stamp%repeatBit
+	if s.repeats {
+		next |= repeatBit
 	}
-	return s.mark%repeatBit == mark
+	return s.given, next
 }
 
-// Repeat has a scan that has come to its end go on from the first partition, under a new mark.
-func (s *scanner) Repeat(mark uint64) {
-	s.at, s.left, s.cursor, s.mark = 0, s.partitions, 0, repeatBit|mark%repeatBit
+// Stamp returns the scan's. One that is just beginning takes the present one.
+func (s *scanner) Stamp(present uint16) uint16 {
+	if s.given == 0 && !s.stamped {
+		s.stamp, s.stamped = present, true
+	}
+	return s.stamp
+}
+
+// Repeat has a scan that has come to its end go on from the first partition, under a new stamp.
+func (s *scanner) Repeat(stamp uint16) {
+	s.at, s.left, s.cursor, s.stamp, s.repeats = 0, s.partitions, 0, stamp, true
 }
 
 // Repeats reports whether it has done so.
-func (s *scanner) Repeats() bool { return s.mark&repeatBit != 0 }
+func (s *scanner) Repeats() bool { return s.repeats }

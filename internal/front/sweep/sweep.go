@@ -101,10 +101,10 @@ func (w *Sweep) begin() (ok bool) {
 	if w.Only() {
 		w.Confine(record.PartitionID(w.confinedTo))
 	} else if reach := w.Reach(); reach > 0 {
+		if page, isScan := w.Sweeper.(paged); isScan {
+			reach += w.age(page)
+		}
 		w.since = w.Began.Add(-reach)
-	}
-	if page, isScan := w.Sweeper.(paged); isScan && !w.Only() {
-		page.Bears(w.tenures.departures)
 	}
 	w.next()
 	return true

@@ -2,30 +2,30 @@ package sweep
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/record"
 )
 
-// tenures is a map, together with how long this node has known each partition to have its present active. It never changes.
+// tenures is a map, together with how long this node has known each partition to have its present active. Those never change.
 type tenures struct {
 	*partmap.Map
 	self partmap.NodeID
 	// began is when the active last changed, or may have: the node knows nothing of the time before its first map, nor
 	// of maps that it missed. It is 0 for a partition that has had no other.
 	began []host.Instant
-	// departures counts the maps in which a node lost the last of its slots. It starts at the first one's index, so that a
-	// restart changes it too.
-	departures uint64
+	// firstStamp is that of the first scan since a node lost the last of its slots, or this one restarted (pages.go).
+	firstStamp *atomic.Uint64
 }
 
 // advance returns the tenures of a later map. The receiver is nil before the first.
 func (t *tenures) advance(m *partmap.Map, self partmap.NodeID, now host.Instant) *tenures {
 	if t == nil {
-		t = &tenures{Map: m.Blank(), began: make([]host.Instant, len(m.Entries)), departures: m.Index}
+		t = &tenures{Map: m.Blank(), began: make([]host.Instant, len(m.Entries)), firstStamp: new(atomic.Uint64)}
 	}
-	next := &tenures{m, self, t.began, t.departures}
+	next := &tenures{m, self, t.began, t.firstStamp}
 	changed, _ := m.Diff(t.Map)
 	losers := map[partmap.Member]bool{}
 	for _, p := range changed {
@@ -42,8 +42,9 @@ func (t *tenures) advance(m *partmap.Map, self partmap.NodeID, now host.Instant)
 	for p := 0; p < m.Partitions && len(losers) > 0; p++ {
 		delete(losers, m.Entries[p].Active)
 	}
-	if len(losers) > 0 {
-		next.departures++
+	was, is := t.Node(self), m.Node(self) // its first map may be an old one, from its disk
+	if len(losers) > 0 || was != nil && is != nil && was.Boot != is.Boot {
+		next.firstStamp = new(atomic.Uint64)
 	}
 	return next
 }
