@@ -139,6 +139,11 @@ func (w *worker) leaveFormerCluster() {
 	for _, a := range w.accountsInOrder() {
 		a.enter(w.cluster.id())
 	}
+	for _, c := range w.roster.All() {
+		if c.worker == w && c.consumer != nil && c.busy { // its next call joins the new cluster
+			c.consumer.Interrupt()
+		}
+	}
 }
 
 // enter drops the links and the map's version that the account has from any other cluster.

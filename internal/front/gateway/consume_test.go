@@ -35,3 +35,19 @@ func TestDrainingAnswersAWaitingConsumer(t *testing.T) {
 	w.front.Process().Go(w.Drain)
 	c.expect("+OK").expectEnd()
 }
+
+// interruptedConsumer also answers when it is interrupted.
+type interruptedConsumer struct{ waitingConsumer }
+
+func (c interruptedConsumer) Interrupt() { c.HangUp() }
+
+func TestARestoreEndsAConsumersWait(t *testing.T) {
+	var w *world
+	w = newWorld(t, gateway.Config{NewConsumer: func() gateway.Consumer {
+		return interruptedConsumer{waitingConsumer{w.front.Process(), w.front.Process().NewSignal()}}
+	}})
+	saved, c := w.backUp(), w.dial().send("CHANGES.CONSUME n 0 BLOCK 60000")
+	w.pass(100 * ms)
+	w.restore(saved)
+	w.takesAtMost(time.Second, func() { c.expect("+OK") })
+}
