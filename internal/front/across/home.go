@@ -162,6 +162,9 @@ func (t *transaction) borrow() (done bool) {
 			return t.giveWay(b.share)
 		case b.ruling == lent:
 			granted++
+		case b.ruling == refused && b.mayAskForLess():
+			b.onlyReads = true
+			return t.tryAgain(nil)
 		case b.ruling == refused && t.unsettled != nil:
 			return t.planAgain(nil)
 		case b.ruling != unanswered:

@@ -28,7 +28,7 @@ const (
 	hold                 // a look that also holds its keys. Older nodes call this and the rest malformed.
 	stake                // | attempt | age | use | keys |, answered with nothing once it is the transaction's turn, or else with notYet
 	unstake              // | age |, answered with nothing
-	asUser               // | user | the rights that it needs | a message with a petition |, answered as that is. Older nodes call it malformed.
+	asUser               // | user | its password's digest | the rights that it needs | a message with a petition |, answered as that is. Older nodes call it malformed.
 )
 
 const notYet = "not yet"

@@ -5,7 +5,6 @@ import (
 	"iter"
 	"slices"
 
-	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/once"
@@ -30,7 +29,7 @@ type plan struct {
 
 // share is one partition's part of a plan.
 type share struct {
-	rights    auth.Rights // that its commands may use
+	usage
 	partition record.PartitionID
 	claim
 	steps []int // the places in the plan of those that it tries
@@ -73,7 +72,8 @@ func (p *plan) divide(req *Request, partitionOf func(slot int) record.PartitionI
 				}
 				owners[string(key)], s.keys = s, append(s.keys, key)
 			}
-			s.class, s.rights = max(s.class, exec.ClassOf(st.Spec)), s.rights|rightsFor(st)
+			s.class = max(s.class, exec.ClassOf(st.Spec))
+			s.noteUse(st.Spec)
 		}
 		if isMove(st.Spec) && spans(st, owners) { // which in one partition adds nothing
 			owners[string(st.Args[2])].class = admit.Grow

@@ -80,6 +80,7 @@ func (cl *Client) SetSubscribed(is bool) {
 func (cl *Client) Fork() *Client {
 	fork := &Client{ID: cl.ID, Addr: cl.Addr, LocalAddr: cl.LocalAddr, CreatedMs: cl.CreatedMs, Access: cl.Access, database: cl.database}
 	fork.labels.Store(cl.labels.Load())
+	fork.password.Store(cl.password.Load())
 	return fork
 }
 

@@ -119,7 +119,10 @@ func TestAUsersFirstCommandWaitsForTheNodesGrants(t *testing.T) {
 }
 
 func TestALenderAppliesItsOwnUsers(t *testing.T) {
-	for line, read := range map[string]string{"shop data pw prefix=other:": "-NOPERM…", "shop data pw databases=1": "-NOPERM…", "shop read pw": "*[…", "": "-NOPERM…"} {
+	for line, read := range map[string]string{
+		"shop data pw prefix=other:": "-NOPERM…", "shop data pw databases=1": "-NOPERM…", "shop read pw": "*[…", "": "-NOPERM…",
+		"shop data another-pw": "-NOPERM…",
+	} {
 		t.Run(line, func(t *testing.T) {
 			w := newWorldOf(t, "root all toor\nshop data pw")
 			w.reloadOne(w.machines[1], "root all toor\n"+line, func() {})
@@ -128,6 +131,9 @@ func TestALenderAppliesItsOwnUsers(t *testing.T) {
 			c := w.dial().says("AUTH shop pw", "+OK", "MSET "+home+" 1 "+w.keyAt(w.machines[2], "k")+" 1", "+OK")
 			c.says("MSETNX "+home+" 2 "+there+" 2", "-NOPERM…", "EVAL return(redis.call('DEL',KEYS[2])) 2 "+both, "-…")
 			c.says("EVAL_RO return({redis.call('GET',KEYS[2])}) 2 "+both, read)
+			c.says("EVAL return({redis.call('GET',KEYS[2])}) 2 "+both, read)
+			c.says("EVAL return({redis.call('SET',KEYS[1],1),redis.call('GET',KEYS[2])}) 2 "+both, read)
+			c.says("EVAL return({redis.call('SET',KEYS[1],3),redis.call('SET',KEYS[2],3)}) 2 "+both, "-NOPERM…")
 			root.says("MGET "+both, `*[$"1" $"kept"]`)
 		})
 	}
