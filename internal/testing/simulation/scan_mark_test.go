@@ -10,7 +10,7 @@ import (
 
 // The stamp in a cursor depends on the cluster's past, so this also tries those of the scans that began before.
 func TestNoScanThatSpansARestartPassesTheGuard(t *testing.T) {
-	const low, highShift = 512, 46
+	const low, highShift, pastAllKeys = 512, 46, 1 << 45
 	play(t, fourNodes, func(c *cluster) {
 		c.writeSweptKeys()
 		s := c.servers[0]
@@ -32,8 +32,9 @@ func TestNoScanThatSpansARestartPassesTheGuard(t *testing.T) {
 		}
 		for back := range uint64(low) {
 			stamp := uint64(uint16(cursor>>highShift*low + cursor%low - back))
-			if ends(stamp/low<<highShift | cursor%(1<<highShift)&^(low-1) | stamp%low) {
+			if ends(stamp/low<<highShift | pastAllKeys | stamp%low) {
 				c.violate("a scan from before the restart ends with no second look at what has moved")
+				return
 			}
 		}
 		if !ends(begin()) {
