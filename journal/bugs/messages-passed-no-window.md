@@ -20,6 +20,6 @@ A transaction counts until its messages are posted. It has a second window for t
 
 **Cost.** While a home is out, the transactions that wait for it slow their partition's others that may publish.
 
-**What stays.** A saved transaction's message cannot be refused. If it waits out the timeout behind scripts at its home, the transaction gets `UNKNOWN`. Nor is the posting paced for a transaction across partitions, one of over 32 KiB, or any at format level 3.
+**What stays.** A saved transaction's message cannot be refused, so it [passes scripts at its home](message-waited-for-a-script.md). The posting is not paced for a transaction across partitions, one of over 32 KiB, or any at format level 3.
 
-**Tests.** `TestASurgeOfMessagesLeavesNoneInDoubt`, `TestASurgeOfScriptsThatPublishGoesAtThePaceOfTheirMessages`, `TestAMessageBehindALongScriptIsHeardOrRefused` and `TestAMessageThatAnOutageKeptFromBeingSentIsRefused`. `TestKnownIssueATransactionsMessageBehindALongScriptIsInDoubt` is expected to fail.
+**Tests.** `TestASurgeOfMessagesLeavesNoneInDoubt`, `TestASurgeOfScriptsThatPublishGoesAtThePaceOfTheirMessages`, `TestAMessageBehindALongScriptIsHeardOrRefused` and `TestAMessageThatAnOutageKeptFromBeingSentIsRefused`.

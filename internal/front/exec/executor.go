@@ -123,7 +123,7 @@ func (x *Executor) Attempt(j *Job, c *partition.Copy) partition.Verdict {
 	if x.Op.Slow {
 		t = &partition.Txn{}
 	}
-	if v := x.begin(t, c, j, class, locked); v.LentAt != 0 && j.Numbered != nil && x.repeats(j, c) {
+	if v := x.begin(t, c, j, class, locked); v.LentAt != 0 && j.Numbered != nil && (x.repeats(j, c) || x.publishesBeside(j, c)) {
 		return partition.Verdict{}
 	} else if v.Outcome != partition.Go || j.Numbered != nil && !x.takeTurn(j, t) {
 		return v

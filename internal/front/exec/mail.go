@@ -60,6 +60,24 @@ func (x *Executor) takeMail(j *Job, t *partition.Txn, out *[]byte, start int, er
 	return nil
 }
 
+// publishesBeside queues the answer to a message from an outbox, which needs no keys. It reports whether the job is such.
+func (x *Executor) publishesBeside(j *Job, c *partition.Copy) bool {
+	if j.Stamp == nil || j.Failure != "" || j.Exec || len(j.Steps) != 1 || !j.Steps[0].Spec.Publishes() {
+		return false
+	}
+	m, reply := command.MessageOf(j.Steps[0].Args), []byte(":0\r\n") // its client has had its count
+	atHome := x.Env.Keeper().Env.Settings.PartitionOf(pubsub.Home(m.Sharded, m.Channel)) == c.ID()
+	fits := pubsub.NameRefusal(len(m.Channel)) == "" && len(m.Channel)+len(m.Payload) <= maxMailBytes
+	var g partition.Gate
+	if !atHome || !fits || !c.PublishBeside(j.Numbered, &m, j.Stamp, reply, &x.Request, &g) {
+		return false
+	}
+	start := len(x.Out.Buf)
+	x.giveAgain(string(reply))
+	x.Hold(&g, start, true)
+	return true
+}
+
 var errJammed = errors.New("UNAVAILABLE Too many messages are waiting for a channel's partition, and the command changed nothing")
 
 // logMail puts mail in its job's record. It cannot be refused once that is saved, so this is where outboxes are bounded.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/baton/internal/front/gateway"
-	"example.com/baton/internal/testing/known"
 )
 
 // Refusing the first write lets its client's message join the queue, while the other writes have yet to be refused.
@@ -142,10 +141,32 @@ func TestAMessageThatAnOutageKeptFromBeingSentIsRefused(t *testing.T) {
 	subscriber.expect(`*[$"message" $"a" $"heard"]`)
 }
 
-func TestKnownIssueATransactionsMessageBehindALongScriptIsInDoubt(t *testing.T) {
+func TestATransactionsMessagePassesALongScriptAtItsHome(t *testing.T) {
 	w := newWorld(t, gateway.Config{})
+	subscriber := w.dial().says("SUBSCRIBE {a}news", "*[…")
 	script := w.dial().runLongScript(3 * time.Second)
-	reply := w.dial().send("MULTI", "INCR b", "PUBLISH {a}news hello", "EXEC").expect("+OK", "+QUEUED", "+QUEUED").next()
-	known.Issue(t, strings.HasPrefix(reply.Text, "UNKNOWN The command was saved"), "it got %s", reply)
+	for _, writes := range [][]string{{"INCR b"}, {"INCR b", "INCR c"}} {
+		commands := inMulti(append(writes, "PUBLISH {a}news hello")...)
+		if reply := w.dial().send(commands...).lastOf(len(commands)).String(); !strings.HasPrefix(reply, "*") {
+			t.Errorf("%v got %s", commands, reply)
+		}
+	}
 	script.expect(":1")
+	w.restartAll()
+	w.dial().send("PUBLISH {a}news end").next()
+	subscriber.expect(`*[$"message" $"{a}news" $"hello"]`, `*[$"message" $"{a}news" $"hello"]`, `*[$"message" $"{a}news" $"end"]`)
+}
+
+func TestATransactionLearnsOfItsMessageDuringALongScriptThatFollowsIt(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	publisher, script := w.dial(), w.dial().says("SADD {a}set x y", ":2")
+	commands := inMulti("INCR {a}n", "PUBLISH b hello")
+	publisher.send(commands...).lastOf(len(commands)) // so that the node's courier has its links and id
+	w.Slow(w.active("a"), w.front, 20*ms, 0)
+	publisher.send(commands...)
+	w.pass(15 * ms)
+	w.dawdle = 3 * time.Second
+	script.send(longScript)
+	publisher.expect("+OK", "+QUEUED", "+QUEUED", "*[:2 :0]")
+	script.expect(":…")
 }

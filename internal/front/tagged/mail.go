@@ -45,8 +45,7 @@ func (tr *track) inquire(args [][]byte) (done bool) {
 // Post is called on any thread, when the mail has been posted or has stopped referring to the inquiry.
 func (n *inquiry) Post() {
 	n.track.link.x.Worker.Do(func() {
-		neverParks := partition.Request{Now: host.Never}
-		if settled, _ := n.track.copy.AwaitMail(n.receipt, nil, &neverParks); settled {
+		if n.settled() {
 			n.tell(once.Called)
 		} else {
 			n.tell(once.Dismissed)
@@ -66,6 +65,24 @@ func (n *inquiry) counts() (allowed pubsub.Mail) {
 		}
 	}
 	return allowed
+}
+
+func (n *inquiry) settled() bool {
+	neverParks := partition.Request{Now: host.Never}
+	settled, _ := n.track.copy.AwaitMail(n.receipt, nil, &neverParks)
+	return settled
+}
+
+// callQueuedInquiries is for when the queue is handed back. Their transactions are saved, and cannot be refused instead.
+func (tr *track) callQueuedInquiries() {
+	for i := range tr.queue {
+		if r := &tr.queue[i]; r.Verb == once.Posted {
+			n := &inquiry{track: tr, tag: r.Tag}
+			if n.receipt, _ = parseReceipt(r.args[0]); n.settled() {
+				n.tell(once.Called)
+			}
+		}
+	}
 }
 
 func (n *inquiry) tell(news once.Status) {

@@ -54,7 +54,7 @@ func (tr *track) sendReport() {
 	for i := range tr.queue {
 		tags[i] = tr.queue[i].Tag
 	}
-	tr.handedBack, tr.handedBackFor = len(tr.queue), once.Busy
+	tr.handBackQueue(once.Busy)
 	ln.conn.Give(once.Answer{Tag: tr.header.Tag, Status: once.Running, Bytes: once.AppendWaiting(nil, tags)})
 	ln.x.Task.Post()
 }

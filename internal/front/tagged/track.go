@@ -169,8 +169,13 @@ func (tr *track) turnAway(v partition.Verdict) (done bool) {
 
 // handBack refuses the request and those behind it. They get the same reason, since their client may have given it up.
 func (tr *track) handBack(why string) {
-	tr.handedBack, tr.handedBackFor = len(tr.queue), why
+	tr.handBackQueue(why)
 	tr.RefuseTag(why)
+}
+
+func (tr *track) handBackQueue(why string) {
+	tr.handedBack, tr.handedBackFor = len(tr.queue), why
+	tr.callQueuedInquiries()
 }
 
 // holdsOthersUp reports whether a job that waits for a thread, a loan or a long command should be handed back, so that its

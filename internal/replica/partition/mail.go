@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/replica/admit"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -42,12 +44,35 @@ func (t *Txn) MailBytes() int {
 
 // Stamp says that t is to Publish a message from an outbox, which it then does only if that is new. Call it before Detach.
 // The stamp must stay unchanged until Commit.
-func (t *Txn) Stamp(s *record.Stamp) {
-	c := t.copy
+func (t *Txn) Stamp(s *record.Stamp) { t.stamp, t.repeats = s, !t.copy.takesStamp(s) }
+
+func (c *Copy) takesStamp(s *record.Stamp) bool {
 	if s.Fence < c.env.view.Load().ForcedFence(c.id) {
 		c.stamps.drop(*s)
 	}
-	t.stamp, t.repeats = s, !c.stamps.isNew(*s)
+	return c.stamps.isNew(*s)
+}
+
+// PublishBeside logs a message from an outbox while a long command has the keys, since its transaction is saved and
+// cannot be refused any more. It reports whether it has, and the reply may then be given once g opens.
+func (c *Copy) PublishBeside(n *Numbered, m *record.Message, s *record.Stamp, reply []byte, r *Request, g *Gate) bool {
+	c.lock()
+	defer c.unlock()
+	q := c.requests.keeping(n)
+	if q == nil || n.Number != q.next() || n.Number-n.Floor >= record.Window || n.Harmless || c.admitJob(admit.Delete, r).LentAt == 0 {
+		return false
+	}
+	kind, b := record.KindChanges, record.Start(nil)
+	if c.takesStamp(s) {
+		kind, b = record.KindMessage, host.AppendLong(m.AppendHead(b, s), m.Payload)
+		c.rouse()
+	}
+	outcome := record.Outcome{Step: record.Ran, ID: n.ID, Number: n.Number, Floor: n.Floor, Text: reply}
+	logged := record.Finish(outcome.Append(b), kind, c.log.Last.Seq, c.timeMs(r.NowMs, r.Now))
+	logged.MarkOutcome()
+	c.write(logged)
+	*g = c.writeGate()
+	return true
 }
 
 // FenceOfUnsent returns the fence for a parcel's message that this process has yet to send, or false if it is to wait.
