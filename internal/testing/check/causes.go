@@ -93,11 +93,11 @@ func (k *checker) lacksCause(q *inquest) string {
 }
 
 // mayHaveBeenOut reports whether a call can have lacked a partition for its whole wait. If that served another call, it
-// takes a later fault, or one that parts only a gateway from it. One that is tied may stay so for as long as a recovery takes.
+// takes a later fault, or one that parts only a gateway from it. For one that is tied, any fault can do that.
 func (k *checker) mayHaveBeenOut(q *inquest, partition int) bool {
 	served := q.served[partition]
-	return served == nil || q.tied[partition] || slices.ContainsFunc(k.faults.spans, func(f *call) bool {
-		parts := (len(f.Nodes) == 0 || slices.Contains(f.Nodes, q.Node)) && served.sent-relinkTime <= f.got
+	return served == nil || slices.ContainsFunc(k.faults.spans, func(f *call) bool {
+		parts := (q.tied[partition] || len(f.Nodes) == 0 || slices.Contains(f.Nodes, q.Node)) && served.sent-relinkTime <= f.got
 		return f.sent <= q.got && (served.sent <= f.sent || parts)
 	})
 }

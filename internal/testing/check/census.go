@@ -1,6 +1,10 @@
 package check
 
-import "slices"
+import (
+	"maps"
+	"slices"
+	"time"
+)
 
 // A sweep is not one moment, but it sees each key at some moment of its own. So it is placed among the versions of
 // every key that it covers, as a read is (serial.go). It must then see all of a crossing that was seen before it began.
@@ -21,6 +25,7 @@ type tally struct {
 // checkSwept is given a key's versions, and a time before which it did not exist.
 func (k *checker) checkSwept(key string, versions []version, born int64) {
 	g := &k.crossings.order
+	dueFrom := k.dateDeadlines(versions)
 	for i, v := range versions { // a sweep sees nothing before it is logged
 		versions[i].from = max(v.from, v.unlogged)
 	}
@@ -28,9 +33,9 @@ func (k *checker) checkSwept(key string, versions []version, born int64) {
 		if s.last.got < born || !matches(s.pattern, key) {
 			continue
 		}
-		found := s.keys[key]
+		found, mayBeDue := s.keys[key], func(deadline int64) bool { return dueFrom[deadline] <= s.last.got }
 		first, last := g.fitting(versions, s.first.sent, s.last.got, func(i int) bool {
-			return versions[i].unknown || versions[i].exists() == found || !found && mayBeHidden(versions[i:])
+			return versions[i].unknown || versions[i].exists() == found || !found && mayBeHidden(versions[i:], mayBeDue)
 		})
 		switch {
 		case first < 0 && found:
@@ -59,16 +64,34 @@ func (g *precedence) boundByTime(versions []version, first, last int, s *census)
 		(last+1 == len(versions) || g.at(versions[last+1].writer).from > s.last.got)
 }
 
+// dateDeadlines returns the earliest time of the record at which each of a key's deadlines can have come.
+func (k *checker) dateDeadlines(versions []version) map[int64]int64 {
+	dueFrom, from := map[int64]int64{}, int64(0)
+	for _, v := range versions {
+		from = max(from, v.from)
+		for _, deadline := range slices.AppendSeq([]int64{v.deadline}, maps.Values(v.fields)) {
+			if _, dated := dueFrom[deadline]; dated {
+				continue
+			}
+			if dueFrom[deadline] = 0; !v.unknown {
+				life := float64(deadline-v.timeMs) * float64(time.Millisecond)
+				dueFrom[deadline] = from + int64(life*(1-k.Shortening)) - int64(k.ExpirySlack)
+			}
+		}
+	}
+	return dueFrom
+}
+
 // mayBeHidden reports whether a sweep may have taken the first of these versions as due. It logs no expiry, but nothing
 // may then keep the key alive.
-func mayBeHidden(versions []version) bool {
+func mayBeHidden(versions []version, mayBeDue func(deadline int64) bool) bool {
 	v, later := versions[0], versions[1:] // the last is a gap
 	next := later[slices.IndexFunc(later, func(v version) bool { return !v.byExpiry || !v.exists() })]
-	if v.deadline != 0 && (next.unknown || !next.exists()) {
+	if v.deadline != 0 && mayBeDue(v.deadline) && (next.unknown || !next.exists()) {
 		return true
 	}
-	for field := range v.fields {
-		if renews(later, v.entry, field) {
+	for field, deadline := range v.fields {
+		if !mayBeDue(deadline) || renews(later, v.entry, field) {
 			return false
 		}
 	}

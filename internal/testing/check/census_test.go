@@ -1,6 +1,9 @@
 package check
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestASweepMayHideAHashOnlyIfNoFieldLivesOn(t *testing.T) {
 	hash := func(deadline int64, items ...string) version {
@@ -17,8 +20,22 @@ func TestASweepMayHideAHashOnlyIfNoFieldLivesOn(t *testing.T) {
 		"it is kept after another is":   {[]version{due, joined, hash(0, "a", "1", "b", "2")}, false},
 		"another field has no deadline": {[]version{joined, {}}, false},
 	} {
-		if got := mayBeHidden(append(c.versions, version{unknown: true})); got != c.want {
+		if got := mayBeHidden(append(c.versions, version{unknown: true}), func(int64) bool { return true }); got != c.want {
 			t.Errorf("%s: got %t", name, got)
+		}
+	}
+}
+
+func TestASweepMayHideAKeyOnlyOnceItCanBeDue(t *testing.T) {
+	const second = int64(time.Second)
+	hash := entry{key: "h", kind: "hash", items: []string{"a", "1"}}
+	for _, e := range []entry{{key: "k", kind: "string", items: []string{"v"}, deadline: 7000}, hash.withDeadline("a", 7000)} {
+		versions := []version{{entry: e, from: second, timeMs: 5000}, {}, {unknown: true}}
+		dueFrom := new(checker).dateDeadlines(versions)
+		for at, want := range map[int64]bool{3*second - 1: false, 3 * second: true} {
+			if got := mayBeHidden(versions, func(deadline int64) bool { return dueFrom[deadline] <= at }); got != want {
+				t.Errorf("%s at %v: got %t", e.key, time.Duration(at), got)
+			}
 		}
 	}
 }

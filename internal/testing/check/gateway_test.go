@@ -36,6 +36,9 @@ func TestGatewayRules(t *testing.T) {
 	outage := fault(1050, 1500)
 	nodeDown, bystander := with(fault(50, 5000), func(e *check.Event) { e.Nodes = []string{"a:1"} }), callAt("y", 500, "INCR {n}m", int64(1))
 	idLost := relayed("x", 100, 1000, "INCR n", check.Error{Text: "UNKNOWN The cluster has been restored or recovered"})
+	messageAt := func(ms int64) check.Event {
+		return with(relayed("x", ms, 1000, "PUBLISH n <1>", unknown), func(e *check.Event) { e.Kind, e.Note = check.KindPublish, "n" })
+	}
 	popAt3 := relayed("x", 3000, 7000, "BLPOP q 1", []any{"q", "<1>"})
 	refusedAround3 := relayed("y", 2200, 1000, "INCR {q}n", unavailable)
 	mset := relayed("x", 100, 10, "MSET a <1> {a}b <1> c <2>", "OK")
@@ -84,6 +87,8 @@ func TestGatewayRules(t *testing.T) {
 		"it does so only at the end":     {[]check.Event{nodeDown, doubt, callAt("y", 1000, "INCR {n}m", int64(1))}, ""},
 		"it does so between two faults":  {[]check.Event{nodeDown, doubt, bystander, outage}, ""},
 		"it does so while links are cut": {[]check.Event{fault(50, 5000), doubt, bystander}, ""},
+		"a message is stuck in a fault":  {[]check.Event{nodeDown, messageAt(3000), callAt("y", 3400, "INCR n", int64(1))}, ""},
+		"it is stuck long after one":     {[]check.Event{nodeDown, messageAt(7000), callAt("y", 7400, "INCR n", int64(1))}, check.RuleCause},
 		"an id is lost in a recovery":    {[]check.Event{{Kind: check.KindLoss, Source: "x", Sent: 2e9, Got: 2e9}, idLost}, ""},
 		"it is lost without one":         {[]check.Event{nodeDown, idLost}, check.RuleCause},
 		"a message's doubt with no fault": {[]check.Event{with(relayed("x", 100, 1000, "PUBLISH news <1>", unknown), func(e *check.Event) {
@@ -137,9 +142,11 @@ func TestGatewayRules(t *testing.T) {
 		"a call waits behind it":          {[]check.Event{outage, push, unanswered("BLPOP q 1"), unanswered("INCR n")}, ""},
 		"it is late after its turn":       {[]check.Event{outage, push, latePop, relayed("x", 100, 9100, "INCR n", int64(1))}, check.RulePrompt},
 		"it waits ahead of it":            {[]check.Event{outage, push, unanswered("INCR n"), unanswered("BLPOP q 1")}, check.RuleAnswered},
-		"its gateway has stopped in vain": {[]check.Event{ofGateway(true), relayed("x", 100, 6900, "BLPOP q 1", unknown)}, ""},
-		"it has only begun to stop":       {[]check.Event{ofGateway(true), relayed("x", 100, 2000, "BLPOP q 1", unknown)}, check.RuleAnswered},
-		"it was paused":                   {[]check.Event{ofGateway(false), relayed("x", 100, 6900, "BLPOP q 1", unknown)}, check.RuleAnswered},
+		"its gateway has stopped in vain": {[]check.Event{ofGateway(true), push, relayed("x", 100, 6900, "BLPOP q 1", unknown)}, ""},
+		"it had no element to take":       {[]check.Event{ofGateway(true), relayed("x", 100, 6900, "BLPOP q 1", unknown)}, check.RuleAnswered},
+		"it has had nearly its time":      {[]check.Event{ofGateway(true), push, relayed("x", 100, 6500, "BLPOP q 1", unknown)}, check.RuleAnswered},
+		"it has only begun to stop":       {[]check.Event{ofGateway(true), push, relayed("x", 100, 2000, "BLPOP q 1", unknown)}, check.RuleAnswered},
+		"it was paused":                   {[]check.Event{ofGateway(false), push, relayed("x", 100, 6900, "BLPOP q 1", unknown)}, check.RuleAnswered},
 		"it is given up":                  {[]check.Event{outage, relayed("x", 100, 2000, "BLPOP q 1", unknown)}, check.RuleAnswered},
 
 		"keys of several slots":        {[]check.Event{mset, relayed("y", 200, 10, "DEL c d", int64(1)), relayed("y", 300, 10, "MGET c a", []any{nil, "<1>"})}, ""},

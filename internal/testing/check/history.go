@@ -32,6 +32,7 @@ type step struct {
 	first *call // the first call to show it; nil in the endless gap
 	// unlogged is a time at which it was not yet in the log. A crossing's part may have taken effect by then.
 	unlogged int64
+	timeMs   int64 // its partition's, if it is a write
 
 	expired string   // the key, if this is an expiry
 	fields  []string // of that key, if only they expire
@@ -260,7 +261,8 @@ func (k *checker) applyTransaction(p *partition, groups map[string]keyspace, cha
 	}
 	for _, tag := range touched {
 		if p.groups[tag] != nil { // only calls need a guide, and each step of a set that only grows is a copy of it
-			p.steps[tag] = append(p.steps[tag], step{seq: changes[len(changes)-1].Seq, first: first, unlogged: unlogged, after: groups[tag]})
+			last := changes[len(changes)-1]
+			p.steps[tag] = append(p.steps[tag], step{seq: last.Seq, first: first, unlogged: unlogged, timeMs: last.Time, after: groups[tag]})
 		}
 	}
 }

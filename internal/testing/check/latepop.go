@@ -62,10 +62,10 @@ func (k *checker) besidePop(c, pop *call) bool {
 // drainTime is how long a gateway that is stopping waits for a pop, beyond its timeout.
 const drainTime = int64(5 * time.Second)
 
-// outlastedDrain reports that a pop's gateway had been stopping for as long as it may.
+// outlastedDrain reports that a pop's gateway had been stopping for as long as it may, and that it may have had an element.
 func (k *checker) outlastedDrain(pop *call) bool {
-	wait := (k.gateways.timeouts[pop.Node] + drainTime) * 9 / 10 // its clock may be fast
-	return slices.ContainsFunc(k.faults.spans, func(f *call) bool {
+	wait := int64(float64(k.gateways.timeouts[pop.Node]+drainTime)*(1-k.ClockDrift)) - tripTime
+	return !k.surelyEmpty(pop, pop.got) && slices.ContainsFunc(k.faults.spans, func(f *call) bool {
 		return f.Draining && slices.Contains(f.Nodes, pop.Node) && f.sent+wait <= pop.got && pop.got-noticeTime <= f.got
 	})
 }

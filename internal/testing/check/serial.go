@@ -23,9 +23,10 @@ type version struct {
 	unknown bool   // a gap: it may have been anything
 	from    int64  // no call that was answered before this saw it
 
-	// These two are for sweeps.
+	// These are for sweeps.
 	byExpiry bool
 	unlogged int64
+	timeMs   int64
 }
 
 // precedence is the graph of a whole record's moments.
@@ -137,7 +138,7 @@ func (g *precedence) addStep(p *partition, s step, writer *call, keys []string, 
 		if last.writer != noMoment {
 			g.link(last.writer, m)
 		}
-		versions[key] = append(versions[key], version{state.get(key), m, s.gap, max(g.at(m).from, s.notBefore), s.expired != "", s.unlogged})
+		versions[key] = append(versions[key], version{state.get(key), m, s.gap, max(g.at(m).from, s.notBefore), s.expired != "", s.unlogged, s.timeMs})
 	}
 }
 
