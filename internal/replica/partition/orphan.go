@@ -127,7 +127,7 @@ func (v Vetting) Compare(active record.FailoverLog) {
 	defer c.unlock()
 	shared, kept, unsure := c.agreedWith(active)
 	followed := shared.Epoch() >= v.recovery.epoch || c.sharesLastRecovery(active) || unsure && c.leadsTo(active)
-	if !unsure && (kept < c.log.SavedPoint().Seq || active.LastLoss() > shared) {
+	if unsure && !c.savedBefore(active[0]) || !unsure && (kept < c.log.SavedPoint().Seq || active.LastLoss() > shared) {
 		followed = false // the logs show a loss, whatever the map says
 	}
 	if followed || kept >= c.log.Last.Seq {
@@ -155,7 +155,13 @@ func (c *Copy) sharesLastRecovery(active record.FailoverLog) bool {
 func (c *Copy) leadsTo(active record.FailoverLog) bool {
 	own := c.log.Branches
 	return len(active) != toldBranches && own[len(own)-1].ID < active[0].ID && own.LastLoss() == active[:1].LastLoss() &&
-		c.log.SavedPoint().Seq <= active[0].Seq
+		c.savedBefore(active[0])
+}
+
+// savedBefore reports whether a branch can have begun with all of the log's saved changes.
+func (c *Copy) savedBefore(b record.Branch) bool {
+	saved := c.log.SavedPoint()
+	return c.log.BranchAt(saved.Index) < b.ID && saved.Seq <= b.Seq
 }
 
 // OrphanedBy reports whether the copy of a stopped node has changes that an active's log lacks. If so it is an orphan.
@@ -164,7 +170,8 @@ func (c *Copy) OrphanedBy(active record.FailoverLog, everRecovered bool) bool {
 	c.lock()
 	defer c.unlock()
 	_, c.keptSeq, c.keptUnsure = c.agreedWith(active)
-	if c.keptUnsure && (c.sharesLastRecovery(active) || c.leadsTo(active) || !everRecovered && c.log.Branches.LastLoss() == 0) {
+	neverRecovered := !everRecovered && c.log.Branches.LastLoss() == 0
+	if c.keptUnsure && c.savedBefore(active[0]) && (c.sharesLastRecovery(active) || c.leadsTo(active) || neverRecovered) {
 		return false
 	}
 	return c.keptSeq < c.log.Last.Seq

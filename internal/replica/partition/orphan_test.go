@@ -5,6 +5,7 @@ import (
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/testing/known"
 )
 
 func TestACopyThatIsOlderThanTheOneKeptIsNoOrphan(t *testing.T) {
@@ -36,4 +37,33 @@ func TestACopyIsSetAsideIfItsPartitionHasBeenLoadedAnew(t *testing.T) {
 		want(t, "it is an orphan", len(c.duties.Orphans) == 1, loaded)
 		want(t, "it is to be removed", len(c.duties.Remove) == 1, !loaded)
 	}
+}
+
+// returnAfterAPrune has a copy that knows of two saved changes vetted against a log whose oldest branch is later than its own.
+func returnAfterAPrune(t *testing.T, began record.Seq) (setAside bool) {
+	k, a, b, c, _ := start(t, 3)
+	for range 3 {
+		k.save(a, b, c)
+	}
+	k.epoch(partmap.Shrink, set(a, b))
+	k.run(2, c)
+	active := record.FailoverLog{{ID: record.NewBranchID(50, 1), Index: 100, Seq: began}}
+	c.duties.Vettings[0].Compare(active)
+	c.tick()
+	setAside = len(c.duties.Orphans) == 1
+	want(t, "it is to be removed", len(c.duties.Remove) == 1, !setAside)
+	want(t, "a comparison of its folder finds an orphan", c.OrphanedBy(active, false), setAside)
+	return setAside
+}
+
+// Two old disks restarted the partition, which no map tells of.
+func TestSavedChangesAreSetAsideIfAPrunedLogBeginsBeforeThem(t *testing.T) {
+	want(t, "it is an orphan", returnAfterAPrune(t, 1), true)
+	want(t, "it is an orphan, if the log begins just after them", returnAfterAPrune(t, 2), false)
+}
+
+// The old disks had one change, and made eight others before the oldest branch that is left: journal/bugs/limit-two-old-disks.md
+func TestKnownIssueTwoOldDisksThatHaveOutgrownTheThirdEraseIt(t *testing.T) {
+	setAside := returnAfterAPrune(t, 9)
+	known.Issue(t, !setAside, "the copy is set aside: %v", setAside)
 }
