@@ -16,7 +16,7 @@ A failover needs no fence, since one member that seals stops the whole set. A fo
 
 | Option | Verdict |
 |---|---|
-| Have the operator confirm that they have stopped | What there was. Nobody can know that of a machine that they cannot reach. It stays at level 3, whose nodes ask for no permit. |
+| Have the operator confirm that they have stopped | What there was. Nobody can know that of a machine that they cannot reach. It stays at level 3, where earlier releases ask for no permit. |
 | A lease from the controller | Every partition would stop whenever there was no controller, as with two of four nodes down. Not built. |
 | Each node asks half the voters | Needs no controller, but is 100,000 questions a round with a thousand nodes. |
 | The controller asks, and others take what is left of a neighbour's permit | Built, and wrong. An active that woke with its clock stopped gave its replica nine more seconds, and the two served again. Its test had passed only because the pause let the clock run. |
@@ -93,12 +93,12 @@ Seed 29 of `recovery` showed it at f5c28650. The permit is now limited before an
 
 ## A node that never heard of the upgrade
 
-In that seed a new line raised the level without waiting for the node. A set that is cut off before it has stamped at all serves on beside its successor: `TestKnownIssueASetThatMissedTheUpgradeServesAfterARecovery`.
+In that seed a new line raised the level without waiting for the node. A set that is cut off before it has stamped at all serves on beside its successor, if it runs an earlier release.
 
 **No design can be sure of stopping it.** Until a node stamps, it may go back to v0.3.0. Say that one node stamps and dies before it tells any other, the set goes back, gets its roles again, and is then cut off.
 That release serves for as long as its set is whole, and no message reaches it. If the rest then lose their maps, they see just what they would if the set had died, and must be able to recover.
 A step before the stamp, in which all limit their permits, would only narrow this, and would stop the newer nodes of a cluster that then went back. It was not built.
-A second reader checked this proof, and its premise on v0.3.0 itself: a set of three among seven nodes took a write 20 s after the other four were frozen. It covers only sets that have gone back. For one that runs the new program, [a fix has been built and measured](bugs/limit-a-set-that-missed-the-upgrade.md), but is not in the program yet.
+A second reader checked this proof, and its premise on v0.3.0 itself: a set of three among seven nodes took a write 20 s after the other four were frozen. It covers only sets that have gone back. One that runs the new program [stops by itself](bugs/a-set-that-missed-the-upgrade.md).
 
 What could be mended is what `recover` says. It went by the cluster's level, so a second run, which found that raised, no longer had the operator stop anything.
 The map now marks the nodes that a raise did not wait for, until they return, and `recover` names them. When they return, they set their writes aside.

@@ -6,7 +6,6 @@ import (
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/cluster/timing"
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
 )
@@ -85,22 +84,24 @@ func (g *grant) covers(m *partmap.Map) bool {
 	return g.For.Asked != 0 && g.Line == m.Line && g.Fence <= m.Index
 }
 
-// limitPermit ends the permit's being unlimited, once the node's folder is stamped, since it might miss the raise. Call
-// it before the controller is told of the stamp: any fence against this run comes after that, or after its start.
+// limitPermit ends the permit's being unlimited. Call it before the first report: any fence against this run comes after that.
 func (a *Agent) limitPermit(now host.Instant) {
-	if a.permit.Until() == host.Never && max(a.told.Level(), a.Endpoint.Floor()) >= format.Level4 {
+	if a.permit.Until() == host.Never {
 		a.permit.Set(now.Add(timing.PermitTime))
 	}
 }
 
 // keepPermit renews the permit when that is due. It runs with each heartbeat.
 func (a *Agent) keepPermit(now host.Instant) {
-	if a.limitPermit(now); a.permit.Until() == host.Never {
-		a.noteTouch(now)
-		return
-	}
+	a.limitPermit(now)
 	a.held.note(a.told, a.host.Now())
 	a.countGrants(now)
+	if a.unstamped() {
+		a.noteTouch(now)
+		a.pollUnstamped(now)
+		return
+	}
+	a.permit.SetInTouch(0)
 	// A node that the map does not have up is the active of nothing, so a thousand that start together do not poll.
 	left := a.permit.Until().Sub(now)
 	short := left < timing.PermitTime/2 && a.told.Live(a.self)
@@ -121,25 +122,18 @@ func (a *Agent) keepPermit(now host.Instant) {
 		return
 	}
 	for _, id := range a.grantors(q.Poll, short) {
-		if p := a.peers[id]; p == nil || p.out.Connected() || p.out.Queued() == 0 {
-			a.send(id, &message{PermitAsk: &q})
-		} else {
-			p.out.Task.Post() // which dials again
-		}
+		a.askForPermit(id, &q)
 	}
 }
 
-// noteTouch is for format level 3. A node has heard of any recovery once it has had a controller for a while, with no
-// pause. Just after one, it still takes the old controller for alive.
-func (a *Agent) noteTouch(now host.Instant) {
-	const while = timing.PermitTime / 4
-	if a.Controller() == 0 || now.Sub(a.awakeAt) >= while {
-		a.ledSince = now
+// askForPermit reports whether it sent the question. They do not pile up for a node that is out of reach.
+func (a *Agent) askForPermit(id partmap.NodeID, q *permitAsk) bool {
+	if p := a.peers[id]; p != nil && !p.out.Connected() && p.out.Queued() > 0 {
+		p.out.Task.Post() // which dials again
+		return false
 	}
-	if a.awakeAt = now; now.Sub(a.ledSince) >= while {
-		now = now.Add(while)
-	}
-	a.permit.SetInTouch(now)
+	a.send(id, &message{PermitAsk: q})
+	return true
 }
 
 // pollQuietly asks just enough voters.

@@ -7,8 +7,9 @@ import (
 
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/cluster/timing"
 	"example.com/baton/internal/format"
-	"example.com/baton/internal/testing/known"
+	"example.com/baton/internal/testing/simhost"
 )
 
 // afterAMissedUpgrade runs a plot once partition 0's set has been cut off just as an upgrade is finished, and a new
@@ -36,16 +37,40 @@ func afterAMissedUpgrade(t *testing.T, plot func(c *cluster, set []*server)) {
 	})
 }
 
-func TestKnownIssueASetThatMissedTheUpgradeServesAfterARecovery(t *testing.T) {
+func TestASetThatMissedTheUpgradeHasStoppedBeforeItsSuccessorServes(t *testing.T) {
 	afterAMissedUpgrade(t, func(c *cluster, set []*server) {
 		c.recoverFirst()
-		reply := c.call(set[0]).send("SET seat bob").next().String()
-		known.Issue(t, reply == "+OK", "the set that was given up answers %s", reply)
-		for _, s := range set {
-			if s.comeBack(); reply == "+OK" {
-				c.expect(c.awaitOrphan("the acknowledged write to be set aside", s, 0, 1))
+		c.call(set[0]).send("SET seat bob", "GET seat").expect("-", "-")
+	})
+}
+
+// At level 3 a change of voters is no fence. The set and the voter that joins it are half of the five that it knows.
+func TestASetThatMissedNewVotersAtLevel3GetsNoPermitFromTheOldOnes(t *testing.T) {
+	layout := pairAmongFive
+	layout.Level = format.Level3
+	playDisaster(t, layout, func(c *cluster) {
+		set, rest := c.besideFirst()
+		link := func(change func(x, y *simhost.Machine), these, those []*server) {
+			for _, s := range these {
+				for _, other := range those {
+					change(s.Machine, other.Machine)
+				}
 			}
 		}
+		for _, s := range append(rest[:1:1], set...) {
+			defer s.ail("cut")()
+		}
+		rest = append(rest, c.servers[layout.Nodes:]...)
+		link(c.world.Cut, set, rest)
+		c.expect(c.pass(roleLimit))
+		c.addNode()
+		c.addNode()
+		c.expect(c.await("their votes", settleTime, func() bool { return len(rest[0].view().Voters()) == 7 }))
+		link(c.world.Cut, rest[:1], rest[1:])
+		link(c.world.Heal, rest[:1], set)
+		c.expect(c.pass(timing.PermitTime * 3 / 2))
+		c.call(set[0]).send("GET seat").expect("-")
+		link(c.world.Heal, append(set, rest[0]), rest[1:])
 	})
 }
 
