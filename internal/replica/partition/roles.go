@@ -218,9 +218,11 @@ func (c *Copy) becomeResuming() {
 }
 
 // stopResuming parks commands after all, since the epoch may never open, and they would be left in doubt.
+// No lease is lost before it opens, so the waiters are dismissed here.
 func (c *Copy) stopResuming() {
 	require(c, "stopResuming", c.lead.phase, resuming)
 	c.lead.phase = opening
+	c.dismissWaiters()
 }
 
 func (c *Copy) becomeServing() {

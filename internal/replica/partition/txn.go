@@ -189,7 +189,7 @@ func (t *Txn) Fail(detached bool, g *Gate) error {
 	t.Tx.Abort()
 	t.relock(detached)
 	defer t.end()
-	if t.outdated() {
+	if t.outdated() || detached && t.Cancelled() { // the error may come of that, though the handover has been given up
 		return ErrEpochChanged
 	}
 	*g = t.failureGate()
