@@ -183,6 +183,12 @@ func (c *Copy) decideRollback(q *StreamRequest, o *Opened) {
 	if keep.Seq < q.Seq {
 		o.Rollback = Diverged
 	}
+	if recovery, mended := c.mendedAfter(branch); mended {
+		if o.Rollback, o.Snapshot, q.Past = Diverged, true, recovery.Seq; q.Seq == 0 {
+			o.Rollback = Trimmed
+		}
+		return
+	}
 	pruned := branch == 0 && q.Branch < c.log.Branches[0].ID
 	if keep.Seq < floor.Seq && (o.Rollback == "" || pruned) {
 		o.Rollback = Trimmed

@@ -26,6 +26,20 @@ func (c *Copy) acceptedThrough() record.Index {
 	return 0
 }
 
+// mendedAfter returns the recovery that has accepted a misfit, if that came after a branch. The records before it do not
+// add up to the keys, so a consumer that has read them, or would, needs a snapshot.
+func (c *Copy) mendedAfter(id record.BranchID) (recovery record.Branch, mended bool) {
+	if c.upkeep.misfit == 0 {
+		return recovery, false
+	}
+	for _, b := range c.log.Branches {
+		if b.Lossy && b.Index >= c.upkeep.misfit {
+			return b, b.ID > id
+		}
+	}
+	return recovery, false
+}
+
 // noteMisfit takes the error of the records from applied+1 to last, which are all of one branch.
 func (c *Copy) noteMisfit(last record.Index, err error) {
 	known := c.unfit()

@@ -6,6 +6,7 @@ import (
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/replica/admit"
 	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/testing/known"
 )
 
 // startWithMisfit saves a record that fits only the keys in a's memory, and some writes after it.
@@ -54,4 +55,40 @@ func TestAForcedRecoveryAcceptsALogThatNoCopyCanApply(t *testing.T) {
 	k.save(a, b, c)
 	b.restart()
 	want(k, "whether a replica is still damaged", b.AnswerAsUnused().Damaged, false)
+}
+
+// mendLog returns the active after a recovery has left a change out, and the position of a consumer that had read it.
+func mendLog(t *testing.T) (k *cluster, a, b, c *node, at partition.StreamRequest) {
+	k, a, b, c = startWithMisfit(t)
+	at = a.open(partition.StreamRequest{Origin: partition.FromNow}).position()
+	for _, n := range set(a, b, c) {
+		n.restart()
+	}
+	k.epoch(partmap.ForcedRecovery, set(a, b, c))
+	k.wait(10 * outwait)
+	k.settle(a, b, c)
+	return k, a, b, c, at
+}
+
+func TestAConsumerOfAChangeThatWasLeftOutGetsOneSnapshot(t *testing.T) {
+	k, a, _, _, at := mendLog(t)
+	want(k, "a snapshot for one that starts", a.open(partition.StreamRequest{}).Snapshot, true)
+	had := a.open(at)
+	want(k, "a snapshot for one that has read it", had.Snapshot, true)
+	want(k, "whether that must be a new one", had.stream.AwaitsSnapshot(), true)
+	want(k, "taking it", a.keeper.Snapshot(a.Copy), nil)
+	want(k, "whether it will do", had.stream.AwaitsSnapshot(), false)
+	s := must(a.OpenSnapshot(a.disk(), had.Epoch))
+	defer s.Close()
+	want(k, "another", a.open(partition.StreamRequest{Branch: s.Branches.At(s.Index), Seq: s.Seq}).Snapshot, false)
+}
+
+func TestKnownIssueACopyForgetsThatAChangeWasLeftOut(t *testing.T) {
+	k, a, b, c, at := mendLog(t)
+	want(k, "a snapshot", a.keeper.Snapshot(a.Copy), nil)
+	a.restart()
+	k.epoch(partmap.Recovery, set(a, b, c))
+	k.wait(10 * outwait)
+	k.settle(a, b, c)
+	known.Issue(t, !a.open(at).Snapshot, "a consumer that comes back now keeps the change")
 }
