@@ -101,3 +101,21 @@ func TestAVoterThatCannotHearTheControllerDoesNotDeposeItAtAHiccup(t *testing.T)
 		}
 	}
 }
+
+// The controller does not watch a voter that holds nothing. After a cut of 7 s, TCP's next resend is over 5 s away.
+func TestAVoterThatNobodyWatchesHearsTheControllerSoonAfterALongCut(t *testing.T) {
+	f, controller, _ := busyWith(t, 6, 1)
+	idle := slices.DeleteFunc(slices.Clone(f.nodes), func(n *fleetNode) bool { return n == controller || n.Map().Entries[0].Holds(n.Self()) })
+	f.world.BacksOff, f.world.ResetOnHeal = true, 0
+	f.world.Cut(controller.machine, idle[0].machine)
+	f.run(7 * time.Second)
+	f.world.HealAll()
+	f.run(time.Second)
+	f.isolate(idle[0]) // from its upstream too
+	f.world.Heal(controller.machine, idle[0].machine)
+	before := controller.Map().Index
+	f.nodes[slices.IndexFunc(f.nodes, func(n *fleetNode) bool { return n != controller && !slices.Contains(idle, n) })].process.Kill()
+	if took := f.timeUntil("it has a new map", func() bool { return idle[0].Map().Index > before }); took > 100*ms {
+		t.Errorf("that took %v", took)
+	}
+}

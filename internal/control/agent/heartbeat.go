@@ -71,6 +71,9 @@ func (a *Agent) beat(now host.Instant) {
 		a.Journal.Probe()
 	}
 	for _, p := range a.order {
+		if !p.Watched() && p.out.Stuck() { // beatTo sees to those that are watched
+			p.out.Close()
+		}
 		switch {
 		case a.beatDue(p, now):
 			a.beatTo(p, b, now)
