@@ -6,7 +6,7 @@
 
 **Cause.** By design, a gateway ran these commands, and `DEL`, `UNLINK`, `EXISTS` and `TOUCH`, as one request for each slot.
 
-**Fix.** The reads run as transactions across partitions. **The writes still tear:** two attempts were undone.
+**Fix.** The reads run as transactions across partitions. Two attempts at the writes were undone, and [the third](bare-writes-across-slots-tore.md) has its own page.
 The first, de699991, only made transactions of all six, and its tester (a model) found worse than the bug. The second, a1cc749f, gave each find a fix, and those stay:
 
 | With de699991 | Fix | With a1cc749f |
@@ -26,7 +26,7 @@ One of over 4 MiB whose look took that long now borrows its keys next, so writes
 **What stays.** Reads still tear past a transaction's limits, and late in a slow pipeline (`TestKnownIssueABareCommandInALongPipelineIsNotAtomic`). Without that exception, 4,000 pairs of `INCR` and `MGET` took 5,098 round trips where 200 are allowed, and go-redis sends such a pipeline again.
 To send a run of them as one transaction would not do either. Of 1,024 partitions, 64 hold only three `MSET`s of 20 keys. A client that sent them so got 390 a second, against 11,013 in parts.
 
-**Cost.** One run of `valkey-benchmark` each, with three nodes, 1,024 partitions, a gateway and the load on four cores of a busy machine. Only the reads still pay it.
+**Cost.** One run of `valkey-benchmark` each, with three nodes, 1,024 partitions, a gateway and the load on four cores of a busy machine.
 
 | Commands a second | 50838410 | a1cc749f |
 |---|--:|--:|
@@ -55,11 +55,3 @@ A second independent tester (a model) then broke modest loads:
 | 20 go-redis clients each send one pipeline of 100 × (`BLPOP`, `INCR`, that `DEL`) | 0.47 s, counters at 100 | Timed out and sent again: counters at 265 to 267, and jobs lost |
 
 The last had a second cause, which is fixed: a blocking command restarted its pipeline's time, so that never went back to parts (`TestABlockingPopDoesNotRestartAPipelinesTimeForAtomicReads`).
-`TestKnownIssueABareWriteIsNotAtomic` shows the open bug. A third attempt must pass `TestBareWritesOfTheSameKeysDoNotWaitForEachOther`.
-
-**Left to try.**
-
-- Have a home run all the transactions that wait for the same keys under one loan, so that they share its syncs.
-- Answer a `DEL` of absent keys as a read, which borrows nothing. That alone would not help an `MSET`.
-- Have a connection wait behind a transaction in doubt by key, not by partition.
-- Before these, end the [doubt in which contended transactions are left](surges-over-many-partitions-were-left-in-doubt.md).

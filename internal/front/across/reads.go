@@ -192,14 +192,15 @@ func (t *transaction) awaitConfirmations() (done bool) {
 		t.endAttempt(false)
 		return t.answer(once.Rehome, appendRehome(nil, resp.Slot(busy[0].keys[0]))[1:])
 	}
-	if t.looksLeft, t.holds = t.looksLeft-1, true; t.outlastsHolds() {
-		t.looksLeft = 0
-	}
+	t.looksLeft, t.holds = t.looksLeft-1, true
+	t.mindSize(t.attempt)
 	return t.tryAgain(nil)
 }
 
-// outlastsHolds reports that writes would break the holds of another look, whose values would then travel in vain.
-func (t *transaction) outlastsHolds() bool {
-	a := t.attempt
-	return a.bytes > largeReadBytes && t.office.clockMs()-a.loans[0].askedMs >= ledger.HoldPatience.Milliseconds()
+// mindSize is given an attempt that has failed. It ends the looks if writes would break the holds of another, whose values
+// would then travel in vain.
+func (t *transaction) mindSize(a *attempt) {
+	if a.bytes > largeReadBytes && t.office.clockMs()-a.loans[0].askedMs >= ledger.HoldPatience.Milliseconds() {
+		t.looksLeft = 0
+	}
 }

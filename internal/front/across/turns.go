@@ -18,10 +18,11 @@ const renewalTime = ledger.StakeTime / 2
 // giveWay drops an attempt that has met another transaction. If even its turn has not helped, what is in the way may
 // last, so the next attempt waits for that with no stakes.
 func (t *transaction) giveWay(at *share) (done bool) {
+	a := t.attempt
 	if t.holds = false; t.staked {
+		t.mindSize(a)
 		return t.tryAgain(at)
 	}
-	a := t.attempt
 	t.endAttempt(false)
 	t.then(func() bool {
 		if a.awaited > 0 { // one that needs a partition which is out must place no stakes, or the outage would spread
@@ -32,6 +33,7 @@ func (t *transaction) giveWay(at *share) (done bool) {
 				return t.lose(b)
 			}
 		}
+		t.mindSize(a)
 		return t.awaitTurn(a.Attempt)
 	})
 	return true

@@ -39,6 +39,7 @@ type account struct {
 	settings     partmap.Settings // only its Partitions
 	queues       []queue          // by partition; nil until a node has given the map
 	allCrossings window
+	bareWrites   bareWrites
 
 	probedAt, doubtedAt, doubtsSince host.Instant
 }
@@ -199,6 +200,7 @@ func (a *account) makeQueues(partitions int) {
 	for p := range a.queues {
 		a.queues[p] = queue{account: a, partition: p, link: nowhere}
 	}
+	a.prepareForBareWrites()
 }
 
 // actives is a reply of CLUSTER FOLLOW, or one of its pushes.

@@ -45,6 +45,9 @@ type client struct {
 	poll       *poll // that its reads wait for, or nil
 	polledTo   int64 // the offset in its input up to which they need no other
 
+	bare    *bareWrite // that its next command is, or nil
+	bareRun bareRun
+
 	touched bool
 	// stalled says that a whole command may be waiting in the input. backlogSince is since when that has been so.
 	stalled      bool
@@ -205,7 +208,9 @@ func (c *client) process() {
 		c.tail.endsBatch = true
 	}
 	if !c.Socket.Unread() {
-		c.backlogSince = 0
+		if c.backlogSince = 0; c.Socket.Buffered() == 0 {
+			c.endBareRun()
+		}
 		c.arrears.runDry(c.worker.now)
 	} else if wasStalled {
 		c.task.Post() // the socket does not tell again of input that came meanwhile
@@ -408,6 +413,7 @@ func (c *client) close() {
 	c.gone = true
 	c.abandon(host.Never)
 	c.leaveLine()
+	c.leaveBareWrites()
 	c.pop.end()
 	c.multi.reset(c.worker)
 	c.endSubscriptions()

@@ -92,7 +92,8 @@ func TestSomeCommandsSpanSlots(t *testing.T) {
 }
 
 func TestAWriteThatRanInPartIsUnknown(t *testing.T) {
-	w := newWorld(t, gateway.Config{})
+	t.Parallel()
+	w := newWorldAt(t, gateway.Config{}, format.Level3) // at which each slot has a request
 	other := w.keyApartFrom("a")
 	w.Cut(w.front, w.active("a"))
 	w.dial().says("MSET a 1 "+other+" 1", "-UNKNOWN The write may have been saved in only some…").

@@ -145,3 +145,23 @@ func TestAReadTooLargeForItsHoldsIsServedWhileItsKeysChange(t *testing.T) {
 	}
 	done = true
 }
+
+// The loan's grant is behind the look's value, so the confirmation meets that loan. A second look would lose its hold.
+func TestALargeReadThatMeetsALoanBorrowsItsKeysNext(t *testing.T) {
+	w := newLoanWorld(t)
+	w.c.says("SETRANGE "+w.far+" 4299999 x", ":4300000")
+	w.Slow(w.lender, w.home, 40*ms, 0)
+	read, began := "MGET a "+w.far+" "+w.beside("n"), w.Now()
+	w.c.send(read).next()
+	look := w.Now() - began
+	w.takesAtMost(look*5/2, func() {
+		w.c.send(read)
+		w.pass(look / 2)
+		w.dial().send("MSET a 1 " + w.beside("n") + " 1")
+		w.pass(look)
+		w.dial().send("INCR " + w.beside("n"))
+		if reply := w.c.next(); len(reply.Parts) != 3 {
+			t.Errorf("it got %.100s", reply)
+		}
+	})
+}

@@ -44,7 +44,7 @@ func newGateways() gateways {
 func (k *checker) noteOutcome(c *call) {
 	g := &k.gateways
 	if Code(c.Reply) == "UNKNOWN" {
-		g.doubts[c.conn] = append(g.doubts[c.conn], doubt{c.Serial, c.Got, c.Crosses})
+		g.doubts[c.conn] = append(g.doubts[c.conn], doubt{c.Serial, c.Got, c.Crosses || spansSlots(c)})
 	}
 	if c.Fate != answered {
 		return
@@ -107,7 +107,7 @@ func (k *checker) mayLackMap(gateway string, by int64) bool {
 // The gateway then starts the call only once it knows what became of that write.
 func (k *checker) followsDoubt(c *call) bool {
 	return slices.ContainsFunc(k.gateways.doubts[c.conn], func(d doubt) bool {
-		return d.got <= c.Got && d.serial != c.Serial && (d.crosses || c.Crosses || readsAcrossSlots(c))
+		return d.got <= c.Got && d.serial != c.Serial && (d.crosses || c.Crosses || spansSlots(c))
 	})
 }
 

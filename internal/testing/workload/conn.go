@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"example.com/baton/internal/platform/host"
@@ -112,15 +111,13 @@ func (c *conn) send(requests ...request) {
 	}
 }
 
-// isBareRead reports whether a call is a read that a gateway may run in parts, unless it is its pipeline's first.
-func isBareRead(call *check.Event) bool {
-	return slices.Contains([]string{"MGET", "EXISTS", "TOUCH"}, call.Commands[0][0])
-}
+// bareKinds has the commands that a gateway may run in parts, if their pipeline has had another of their kind.
+var bareKinds = map[string]string{"MGET": "read", "EXISTS": "read", "TOUCH": "read", "MSET": "write", "DEL": "write", "UNLINK": "write"}
 
 // receive returns a call for each request sent. Idle says that the caller has let the replies wait.
 func (c *conn) receive(idle bool) []check.Event {
 	calls, selects := c.pending, c.selects
-	nextIsAtomic := c.w.config.Crossings && !c.w.config.OlderGateways
+	mayBeAtomic, had := c.w.config.Crossings && !c.w.config.OlderGateways, map[string]bool{}
 	c.pending, c.selects = nil, nil
 	for i := range calls {
 		call := &calls[i]
@@ -135,8 +132,8 @@ func (c *conn) receive(idle bool) []check.Event {
 		}
 		if call.Kind == check.KindCall {
 			call.Got, call.Idle = c.w.record.Now(), idle
-			if isBareRead(call) {
-				call.Atomic, nextIsAtomic = nextIsAtomic, false
+			if kind := bareKinds[call.Commands[0][0]]; kind != "" {
+				call.Atomic, had[kind] = mayBeAtomic && !had[kind], true
 			}
 			if c.w.config.Shared && call.Commands[0][0] == "CHANGES.READ" {
 				check.Condense(call.Reply, c.w.owns)
