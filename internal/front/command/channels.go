@@ -36,7 +36,7 @@ func channelCommands() group {
 		listens("LISTEN.AS name", 2, "Names this connection, and closes the last one of that name."),
 		listens("LISTEN.FROM partition tag ask keys [branch record event [COPIES]]", -5, "Pushes what a partition has for this connection's topics. It is for gateways."),
 		listens("LISTEN.OFF partition", 2, "Ends a LISTEN.FROM."),
-		listens("LISTEN.TO CHANNEL | PATTERN | SHARD name subscribers [LEFT | CAME listener serial ...]", -4, "Says how many subscribers this connection has for a topic."),
+		listens("LISTEN.TO CHANNEL | PATTERN | SHARD name subscribers [LEFT | CAME listener serial ...] [WITHIN limits ...]", -4, "Says how many subscribers this connection has for a topic."),
 		listens("LISTEN.TOLD partition [address ...]", -2, "Says which nodes know this connection's topics in a partition."),
 		listens("PSUBSCRIBE pattern [pattern ...]", -2, "Subscribes to the channels that match."),
 		publishes("PUBLISH", "Saves a message, and sends it to the channel's subscribers.").sized(byPatterns),

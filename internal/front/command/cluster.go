@@ -316,7 +316,7 @@ func clusterIdentity(c *Call) {
 	WriteIdentity(c.Out, m)
 	intField(c.Out, "confines", 1) // it knows BATON CONFINE
 	intField(c.Out, "brief", 1)    // and once.Brief
-	intField(c.Out, "moves", 1)    // and those of LISTEN.TO
+	intField(c.Out, "moves", 1)    // and the moves and limits of LISTEN.TO
 }
 
 func (l *layout) encodeActives(w *resp.Writer, since uint64) (nodes int) {

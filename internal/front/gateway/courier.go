@@ -138,7 +138,7 @@ func (s *Subscriber) Ask(what Change) {
 
 // SetLimits gives a courier's subscriber its user's new limits.
 func (s *Subscriber) SetLimits(limits *auth.Limits) {
-	s.courier.do(func(*account) { s.limits = limits })
+	s.courier.do(func(*account) { s.relimit(limits) })
 }
 
 // Close ends the subscriptions of a courier's subscriber.

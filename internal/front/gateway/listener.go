@@ -159,7 +159,11 @@ func (l *listener) tell(to *link, t pubsub.Topic, e *pubsub.Entry[*Subscriber], 
 	if e != nil {
 		count = len(e.Members)
 	}
-	to.command(to.withMoves([]string{"LISTEN.TO", pubsub.Kinds[t.Kind], t.Name, strconv.Itoa(count)}, moves)...)
+	words := []string{"LISTEN.TO", pubsub.Kinds[t.Kind], t.Name, strconv.Itoa(count)}
+	if to.identified && to.knowsMoves {
+		words = l.withLimits(to.withMoves(words, moves), e)
+	}
+	to.command(words...)
 }
 
 func inOrder[T any](topics map[pubsub.Topic]T) []pubsub.Topic {

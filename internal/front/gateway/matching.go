@@ -2,7 +2,11 @@ package gateway
 
 import (
 	"bytes"
+	"slices"
+	"strings"
 
+	"example.com/baton/internal/front/auth"
+	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
@@ -33,6 +37,8 @@ type backlog struct {
 
 	postponed      []postponed
 	postponedBytes int // since there were none
+
+	namesLimits bool // withLimits has added some
 }
 
 type postponed struct {
@@ -83,4 +89,41 @@ func (l *listener) catchUp() {
 		l.task.Post()
 	}
 	l.postponed, l.postponedBytes = nil, 0
+}
+
+// withLimits adds to the words of a courier's LISTEN.TO. Its links have every right, so a node could not otherwise tell
+// which messages a pattern need not search. It accepts a nil entry.
+func (l *listener) withLimits(words []string, e *pubsub.Entry[*Subscriber]) []string {
+	const mostUsers = 16
+	if !l.account.inNode || e == nil || !searches(e.Topic) {
+		return words
+	}
+	var all []*auth.Limits
+	for _, m := range e.Members {
+		if limits := m.Holder.limits; limits == nil || len(all) > mostUsers {
+			return words
+		} else if !slices.Contains(all, limits) {
+			all = append(all, limits)
+		}
+	}
+	for _, limits := range all {
+		words = append(words, "WITHIN", strings.Join(auth.Grant{Limits: limits}.Words()[1:], " "))
+	}
+	l.namesLimits = true
+	return words
+}
+
+func searches(t pubsub.Topic) bool { return t.Kind == pubsub.Pattern && command.Searches(t.Name) }
+
+// relimit gives a courier's subscriber new limits, and tells the nodes.
+func (s *Subscriber) relimit(limits *auth.Limits) {
+	if s.limits == limits {
+		return
+	}
+	s.limits = limits
+	for _, t := range inOrder(s.topics) {
+		if searches(t) {
+			s.account.listener.recount(t)
+		}
+	}
 }

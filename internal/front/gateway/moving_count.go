@@ -97,12 +97,10 @@ func (l *listener) forgetArrivals() {
 	}
 }
 
-// withMoves adds to the words of a LISTEN.TO, if the node takes that.
+// withMoves adds to the words of a LISTEN.TO.
 func (l *link) withMoves(words []string, moves []subscriberMove) []string {
-	if l.identified && l.knowsMoves {
-		for _, m := range moves {
-			words = append(words, m.word, l.nameFor(m.Listener), strconv.FormatUint(m.Serial, 10))
-		}
+	for _, m := range moves {
+		words = append(words, m.word, l.nameFor(m.Listener), strconv.FormatUint(m.Serial, 10))
 	}
 	return words
 }

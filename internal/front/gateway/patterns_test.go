@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/gateway"
 )
 
@@ -41,4 +42,21 @@ func TestEventsThatOverflowTheBacklogOfMatchingAreReadAgain(t *testing.T) {
 		sub.expect(fmt.Sprint(`*[$"pmessage" $"__keyspace*" $"__keyspace@0__:{a}`, i, ":…"))
 	}
 	sub.hearsNothing()
+}
+
+func TestALimitedUsersPatternsCostOnlyTheMessagesThatItMayHear(t *testing.T) {
+	users := must(auth.ParseUsers("a data pw-a prefix=a:\nb data pw-b prefix=b:"))
+	atEachDoor(t, gateway.Config{Users: func() auth.Users { return users }}, func(w *world, dial func() *conn) {
+		a, b, long := dial().says("AUTH a pw-a", "+OK"), dial().says("AUTH b pw-b", "+OK"), strings.Repeat("x", 60<<10)
+		greedy, modest := dial().says("AUTH a pw-a", "+OK"), dial().says("AUTH b pw-b", "+OK", "PSUBSCRIBE *x*", "*[…")
+		for i := range 80 {
+			greedy.says(fmt.Sprintf("PSUBSCRIBE *[x%d]*", i), "*[…", fmt.Sprintf("PSUBSCRIBE __keyspace*:%d:*", i), "*[…")
+		}
+		b.says("PUBLISH b:"+long+" 1", ":1")
+		modest.expect(`*[$"pmessage" $"*x*"…`)
+		a.says("PUBLISH a:"+long+" 1", "-ERR the channel's name is too long for so many patterns…")
+		// The node leaves the matching of these to the listener.
+		a.says("SET a:none:"+long+" 1", "+OK").says("SET a:7:"+long+" 1", "+OK")
+		greedy.expect(`*[$"pmessage" $"__keyspace*:7:*"…`).hearsNothing()
+	})
 }

@@ -42,7 +42,7 @@ func (f *feed) setStandbys(links []*link) {
 // briefStandbys does not wait for a link to be up. A node that has restarted takes topics long before it serves.
 func (l *listener) briefStandbys(f *feed) {
 	for _, to := range f.standbys {
-		if to.identified || to.socket != nil && l.arrivals == nil { // only its identity says whether it takes moves
+		if to.identified || to.socket != nil && l.arrivals == nil && !l.namesLimits { // only its identity says whether it takes those
 			l.brief(to, f)
 		}
 	}

@@ -4,6 +4,7 @@ package hearing
 import (
 	"time"
 
+	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/conn"
 	"example.com/baton/internal/front/exec"
@@ -28,6 +29,8 @@ type Ear struct {
 	x      *exec.Executor
 	conn   Conn
 	hub    *hub.Hub
+	// limitsOf lets topics share the limits that LISTEN.TO has named.
+	limitsOf map[string]*auth.Limits
 }
 
 // NewEar returns that of a connection, whose commands x runs.

@@ -2,9 +2,11 @@ package hearing
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/hub"
@@ -33,7 +35,7 @@ func (s *Ear) listener(w *exec.Words) *hub.Listener {
 		return nil
 	}
 	if s.pushes == nil {
-		l := s.hub.NewListener(s.x.Client.Labels().User, s.x.Task)
+		l := s.hub.NewListener(s.x.Client.Labels().User, s.x.Client.Limits, s.x.Task)
 		s.pushes = &pushes{box: l.Mailbox, listener: l}
 	}
 	return s.pushes.listener
@@ -73,10 +75,10 @@ func (s *Ear) listenTo(args [][]byte) bool {
 		w.Fail(command.ErrTextSyntax)
 	}
 	w.Fail(t.Refusal(nil))
-	moves := s.readMoves(w)
+	in := hub.Interest{Subscribers: int(count), Moves: s.readMoves(w), Within: s.readWithin(w)}
 	switch l := s.listener(w); {
 	case l == nil:
-	case s.hub.SetTopic(l, t, int(count), moves...):
+	case s.hub.SetTopic(l, t, in):
 		s.x.Out.OK()
 	default:
 		s.x.Out.Error(pubsub.ErrTextQuota)
@@ -90,6 +92,27 @@ func (s *Ear) readMoves(w *exec.Words) (moves []hub.Move) {
 		moves = append(moves, hub.Move{Came: came, From: s.nameOf(w.Next()), Serial: w.Number()})
 	}
 	return moves
+}
+
+// readWithin is for the courier of a node, whose subscribers are of many users.
+func (s *Ear) readWithin(w *exec.Words) (within []*auth.Limits) {
+	for len(w.Rest) >= 2 && command.Is(w.Rest[0], "within") && s.x.Client.Rights == auth.All {
+		w.Next()
+		text := string(w.Next())
+		if s.limitsOf == nil {
+			s.limitsOf = map[string]*auth.Limits{}
+		}
+		if s.limitsOf[text] == nil {
+			grant, err := auth.ParseGrant("read", strings.Fields(text))
+			if err != nil {
+				w.Fail("ERR " + err.Error())
+				return nil
+			}
+			s.limitsOf[text] = grant.Limits
+		}
+		within = append(within, s.limitsOf[text])
+	}
+	return within
 }
 
 func (s *Ear) nameOf(chosen []byte) hub.Name {

@@ -61,6 +61,8 @@ type Listener struct {
 	account *account
 	// The hub's lock guards these,
 	topics   map[pubsub.Topic]*pubsub.Member[*Listener]
+	within   map[*pubsub.Member[*Listener]][]*auth.Limits // see Interest
+	scope    *auth.Limits                                 // what limits is, or is about to be
 	quota    pubsub.Quota
 	name     Name
 	evicted  bool                                   // it is being closed, and gets no more topics
@@ -393,7 +395,7 @@ func (h *Hub) spread(t *tap, x *partition.Extent) {
 }
 
 func (h *Hub) push(t *tap, place pubsub.Place, m *record.Message) {
-	if h.entries, h.hearers = h.match(h.entries[:0], m), h.hearers[:0]; len(h.entries) == 0 {
+	if h.entries, h.hearers = h.candidates(m).Skim(h.entries[:0], m), h.hearers[:0]; len(h.entries) == 0 {
 		return
 	}
 	h.mu.Lock()

@@ -12,11 +12,13 @@ import (
 )
 
 // NewListener returns a user's listener with no topics, whose mailbox posts the waker.
-func (h *Hub) NewListener(user string, waker loop.Waker) *Listener {
+func (h *Hub) NewListener(user string, limits *auth.Limits, waker loop.Waker) *Listener {
 	return &Listener{
 		Mailbox:      h.office.NewMailbox(waker),
 		account:      h.accountOf(user),
 		topics:       map[pubsub.Topic]*pubsub.Member[*Listener]{},
+		within:       map[*pubsub.Member[*Listener]][]*auth.Limits{},
+		scope:        limits,
 		sources:      map[int]int{},
 		told:         map[record.PartitionID]map[string]bool{},
 		awaitedSince: host.Never,
@@ -45,7 +47,12 @@ func (h *Hub) StopListening(l *Listener, p record.PartitionID) {
 }
 
 // SetLimits changes what a listener's user may hear.
-func (h *Hub) SetLimits(l *Listener, limits *auth.Limits) { h.do(func() { l.limits = limits }) }
+func (h *Hub) SetLimits(l *Listener, limits *auth.Limits) {
+	h.mu.Lock()
+	l.scope = limits
+	h.mu.Unlock()
+	h.do(func() { l.limits = limits })
+}
 
 // Forget is for the session of a listener that has gone.
 func (h *Hub) Forget(l *Listener) {
@@ -64,7 +71,7 @@ func (h *Hub) dropTopics(l *Listener) {
 	h.mu.Unlock()
 	slices.SortFunc(topics, pubsub.Topic.Compare)
 	for _, t := range topics {
-		h.SetTopic(l, t, 0)
+		h.SetTopic(l, t, Interest{})
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -45,7 +45,6 @@ type passages struct {
 	byKey map[moveKey]*passage
 	byAge []*passage
 	bytes int
-	deaf  Listener // holds the corrections
 }
 
 func (k moveKey) bytes() int {
@@ -70,7 +69,7 @@ func (h *Hub) noteMove(l *Listener, t pubsub.Topic, m Move) (first bool) {
 	if giver == nil || giver.topics[t] == nil || m.Came == (giver == l) || all.bytes > maxMoveBytes {
 		return false
 	}
-	p := &passage{key, h.index.Add(t, &all.deaf), h.host.Now().Add(moveTime)}
+	p := &passage{key, h.index.Add(t, &Listener{scope: l.scope}), h.host.Now().Add(moveTime)} // which hears nothing
 	p.correction.SetCount(count)
 	if first = all.byKey == nil; first {
 		all.byKey = map[moveKey]*passage{}

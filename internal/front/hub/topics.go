@@ -4,19 +4,31 @@ import (
 	"maps"
 	"slices"
 
+	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/storage/record"
 )
 
+// Interest is what LISTEN.TO says of a topic.
+type Interest struct {
+	Subscribers int
+	Moves       []Move
+	Within      []*auth.Limits // those of its subscribers, or nil if some may have none
+}
+
 // SetTopic is for the listener's session, or for the hub once that has gone. It reports false if the listener has too many.
-func (h *Hub) SetTopic(l *Listener, t pubsub.Topic, subscribers int, moves ...Move) bool {
+func (h *Hub) SetTopic(l *Listener, t pubsub.Topic, in Interest) bool {
 	h.mu.Lock()
 	before, firstMove := l.quota.Bytes(), false
-	for _, m := range moves {
+	for _, m := range in.Moves {
 		firstMove = h.noteMove(l, t, m) || firstMove
 	}
-	fits := h.changeTopic(l, t, subscribers)
+	delete(l.within, l.topics[t])
+	fits := h.changeTopic(l, t, in.Subscribers)
+	if m := l.topics[t]; m != nil && in.Within != nil {
+		l.within[m] = in.Within
+	}
 	evicted, relieve := h.recount(l, before)
 	if h.mu.Unlock(); evicted != nil {
 		evicted.Mailbox.Break()
@@ -50,12 +62,16 @@ func (h *Hub) changeTopic(l *Listener, t pubsub.Topic, subscribers int) (fits bo
 	return true
 }
 
-// match appends the topics of a message. It tries the patterns without the lock, which the workers need.
-func (h *Hub) match(found []*pubsub.Entry[*Listener], m *record.Message) []*pubsub.Entry[*Listener] {
+// candidates returns the topics that a message may be for. They are matched without the lock, which the workers need.
+// A limited user's patterns must neither slow the messages of others nor get them refused.
+func (h *Hub) candidates(m *record.Message) pubsub.Candidates[*Listener] {
 	h.mu.Lock()
-	candidates := h.index.Candidates(m)
-	h.mu.Unlock()
-	return candidates.Match(found, m)
+	defer h.mu.Unlock()
+	return h.index.Candidates(m).Narrow(m, func(member *pubsub.Member[*Listener]) bool {
+		allows := func(limits *auth.Limits) bool { return command.AllowsMessage(limits, m) }
+		within := member.Holder.within[member]
+		return allows(member.Holder.scope) && (within == nil || slices.ContainsFunc(within, allows))
+	})
 }
 
 // missedNothing reports whether an ear's log certainly has no message on its listener's topics, from a record on.
@@ -78,15 +94,13 @@ func (h *Hub) missedNothing(e *ear, from record.Index) bool {
 
 // Refusal returns the error for a message that may not be published, or "".
 func (h *Hub) Refusal(m *record.Message) string {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.index.Refusal(m)
+	return h.candidates(m).Refusal(m)
 }
 
 // AudienceOf counts the subscribers of a message's channel and of the patterns that match it.
 func (h *Hub) AudienceOf(m *record.Message) (subscribers int) {
 	var room [4]*pubsub.Entry[*Listener]
-	entries := h.match(room[:0], m)
+	entries := h.candidates(m).Match(room[:0], m)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, e := range entries {

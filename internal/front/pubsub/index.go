@@ -91,23 +91,46 @@ const (
 	errTextTooMuchMatching          = "ERR the channel's name is too long for so many patterns: its length times the number of those with several stars is at most 4,194,304"
 )
 
+// Candidates are the entries that a message may be for. The Index may change while they are matched, which can take long.
+type Candidates[T any] struct {
+	channel   *Entry[T]
+	patterns  []*Entry[T]
+	searchers int // as the Index's. Cut does not keep it.
+}
+
+// Candidates returns those of a message.
+func (x *Index[T]) Candidates(m *record.Message) Candidates[T] {
+	return Candidates[T]{x.entries[KindOf(m.Sharded)][string(m.Channel)], x.patterns, x.searchers}
+}
+
+// Narrow leaves out the searching patterns of which no member may hear the message, if they would take long to match.
+// The Index must not change meanwhile.
+func (c Candidates[T]) Narrow(m *record.Message, mayHear func(*Member[T]) bool) Candidates[T] {
+	const quickBytes = 256 << 10
+	if m.Sharded || len(m.Channel)*c.searchers <= quickBytes {
+		return c
+	}
+	few := Candidates[T]{channel: c.channel}
+	for _, e := range c.patterns {
+		if e.searching == 0 || slices.ContainsFunc(e.Members, mayHear) {
+			few.patterns, few.searchers = append(few.patterns, e), few.searchers+e.searching
+		}
+	}
+	return few
+}
+
 // Refusal returns the error for a message that would take too long to match, or "".
-func (x *Index[T]) Refusal(m *record.Message) string {
-	if !m.Sharded && len(m.Channel) > freeNameBytes && len(m.Channel)*x.searchers > maxSearchedBytes {
+func (c Candidates[T]) Refusal(m *record.Message) string {
+	if !m.Sharded && len(m.Channel) > freeNameBytes && len(m.Channel)*c.searchers > maxSearchedBytes {
 		return errTextTooMuchMatching
 	}
 	return ""
 }
 
-// Candidates are the entries that a message may be for. The Index may change while they are matched, which can take long.
-type Candidates[T any] struct {
-	channel  *Entry[T]
-	patterns []*Entry[T]
-}
-
-// Candidates returns those of a message.
-func (x *Index[T]) Candidates(m *record.Message) Candidates[T] {
-	return Candidates[T]{x.entries[KindOf(m.Sharded)][string(m.Channel)], x.patterns}
+// Skim is Match for a message that cannot be refused. If that would take too long, the searching patterns are taken to
+// match, so whoever gets the message must match it again.
+func (c Candidates[T]) Skim(found []*Entry[T], m *record.Message) []*Entry[T] {
+	return c.match(found, m, c.Refusal(m) != "")
 }
 
 // Cut splits off the first candidates, whose patterns read about so many bytes of a message's channel at most.
@@ -121,7 +144,7 @@ func (c Candidates[T]) Cut(m *record.Message, bytes int) (first, rest Candidates
 	for ; n < len(c.patterns) && cost < bytes; n++ {
 		cost += 1 + max(c.patterns[n].searching*len(m.Channel), min(len(m.Channel), endsBytes))
 	}
-	return Candidates[T]{c.channel, c.patterns[:n]}, Candidates[T]{nil, c.patterns[n:]}, cost
+	return Candidates[T]{channel: c.channel, patterns: c.patterns[:n]}, Candidates[T]{patterns: c.patterns[n:]}, cost
 }
 
 // Empty reports whether there are none.
@@ -129,6 +152,10 @@ func (c Candidates[T]) Empty() bool { return c.channel == nil && len(c.patterns)
 
 // Match appends the entries that the message is for: its channel's, and then the patterns'.
 func (c Candidates[T]) Match(found []*Entry[T], m *record.Message) []*Entry[T] {
+	return c.match(found, m, false)
+}
+
+func (c Candidates[T]) match(found []*Entry[T], m *record.Message, skims bool) []*Entry[T] {
 	if c.channel != nil {
 		found = append(found, c.channel)
 	}
@@ -137,7 +164,7 @@ func (c Candidates[T]) Match(found []*Entry[T], m *record.Message) []*Entry[T] {
 	}
 	_, isKeyEvent := command.ParseKeyChannel(m.Channel)
 	for _, e := range c.patterns {
-		if (e.keys || !isKeyEvent) && e.matches(m.Channel) {
+		if (e.keys || !isKeyEvent) && (skims && e.searching > 0 || e.matches(m.Channel)) {
 			found = append(found, e)
 		}
 	}

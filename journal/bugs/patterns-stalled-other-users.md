@@ -1,0 +1,16 @@
+# A limited user's patterns stalled other users
+
+**Found by** a reading of the manual (by a model).
+
+**How it showed.** One user had 4,000 patterns with several stars. Another's `PUBLISH` on a name of 2,000 bytes was refused, and its messages waited a second behind each event of the first one's long keys.
+
+**Cause.** A hub matched every message against every pattern, on one thread, and only then asked who might hear it.
+
+**Fix.** Where matching would take long, a hub leaves out the patterns whose users may not hear the message, and counts only the rest towards a refusal. A node's courier tells it the limits of its direct subscribers. If a key event would still take too long, the hub sends it unmatched, since every listener matches it again anyway.
+A cap on a limited user's patterns would have been simpler, but it would refuse programs that work with v0.4.0.
+
+**Tests.** `TestALimitedUsersPatternsCostOnlyTheMessagesThatItMayHear` and `TestSkimSearchesNoNameThatWouldTakeTooLong`. On real processes the `PUBLISH` is taken, and the wait fell from 0.97 s to 0.02 s, in one run each.
+
+**Cost.** A listener with thousands of such patterns is sent long key events that it may not want. One of its direct subscribers that gains a prefix hears that once the other nodes have been told.
+
+**What is left.** A node's direct subscribers share its courier's matching. When both users subscribed straight to one node, the wait was still 1.3 s.
