@@ -49,17 +49,6 @@ func TestKnownIssueAReadPassesASubscriptionOnAnotherGateway(t *testing.T) {
 	known.Issue(t, count.String() == ":0", "PUBLISH gave %s", count)
 }
 
-func TestKnownIssueAReadPassesASubscriptionOnANode(t *testing.T) {
-	w := newWorld(t, gateway.Config{})
-	dial, far := w.dialer("result"), w.keyApartFrom("result")
-	caller, sub := dial().says("DEL result", ":0"), dial().says("SUBSCRIBE "+far, "*[…")
-	w.Slow(w.active("result"), w.active(far), 15*ms, 0)
-	sub.send("UNSUBSCRIBE "+far, "SUBSCRIBE "+far, "UNSUBSCRIBE "+far, "SUBSCRIBE "+far, "UNSUBSCRIBE "+far, "SUBSCRIBE result")
-	w.pass(ms)
-	count := caller.says("GET result", "_").send("PUBLISH result 42").next()
-	known.Issue(t, count.String() == ":0", "PUBLISH gave %s", count)
-}
-
 func TestKnownIssueASubscriberIsUncountedWhileItsLinkIsReplaced(t *testing.T) {
 	w := newWorld(t, gateway.Config{})
 	sub, publisher, home := w.dial().says("SUBSCRIBE news", "*[…"), w.dialer("news"), w.active("news")

@@ -47,6 +47,8 @@ func (g *group) add(args [][]byte, size int) {
 	}
 }
 
+func (g *group) next() *request { return &g.requests[g.taken] }
+
 func (g *group) take() *request {
 	g.taken++
 	return &g.requests[g.taken-1]

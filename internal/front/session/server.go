@@ -25,9 +25,11 @@ import (
 	"example.com/baton/internal/front/conn"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/feed"
+	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/front/hub"
 	"example.com/baton/internal/front/inside"
 	"example.com/baton/internal/front/news"
+	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/front/sweep"
 	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/platform/host"
@@ -69,6 +71,7 @@ type Server struct {
 	ousting     atomic.Int32 // strangers that are being closed to make room, and still hold descriptors
 	leaving     atomic.Bool
 	news        atomic.Pointer[news.News]
+	unconfirmed pubsub.Unconfirmed
 	observations
 	roster conn.Roster[*session]
 }
@@ -85,6 +88,8 @@ type worker struct {
 	audience   audience
 	steps      [1]exec.Step // see executeOne
 	lookahead  lookahead
+	pollster   pubsub.Pollster
+	polls      *loop.Task
 }
 
 // NewServer returns a server with no connections.
@@ -100,6 +105,8 @@ func NewServer(n exec.Node, cfg Config) *Server {
 	for _, l := range cfg.Workers {
 		w := &worker{Worker: exec.NewWorker(l), host: cfg.Host}
 		w.turn = l.NewTask(w.takeTurn)
+		w.pollster = pubsub.Pollster{Workers: len(cfg.Workers), Timeout: gateway.DefaultTimeout}
+		w.polls = l.NewTask(func() { s.startPoll(w) })
 		w.turnover.Init(l)
 		w.answerTurn = l.NewTask(w.answerSome)
 		w.audience = audience{task: l.NewTask(func() { s.announce(w) }), actives: map[uint64]*session{}, failovers: map[uint64]*session{}}

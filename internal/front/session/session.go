@@ -52,13 +52,14 @@ type session struct {
 
 	sending
 	refusals
-	pipeline  pipeline
-	rhythm    rhythm
-	relay     *relay.Relay // nil until it forwards
-	detour    detour
-	reruns    reruns
-	following following
-	ear       hearing.Ear
+	pipeline    pipeline
+	rhythm      rhythm
+	relay       *relay.Relay // nil until it forwards
+	detour      detour
+	reruns      reruns
+	following   following
+	ear         hearing.Ear
+	subscribing subscribing
 	outgoing
 	isGateway bool         // it has brought a gateway's report
 	peerCheck func() error // if it is from a node of the cluster: whether that is still trusted
@@ -208,6 +209,9 @@ func (s *session) answer(now host.Instant) {
 	if s.Unwritten() && !s.hasRoom() {
 		s.readAhead()
 	}
+	if !s.drained {
+		s.listSubscriptions(now)
+	}
 	// The socket does not tell again of input that came while the session was not listening.
 	if blocked && s.hasRoom() && (!s.Parked() || s.Unsent() == 0) || !s.listened && s.listening() && s.Socket.Unread() {
 		s.Task.Post()
@@ -225,7 +229,7 @@ func (s *session) readAhead() (tried bool) {
 }
 
 func (s *session) listening() bool {
-	return !s.eof && (s.lingerUntil != 0 || !s.Busy && !s.Closing() && !s.Parked() && !s.starved && s.hasRoom())
+	return !s.eof && (s.lingerUntil != 0 || !s.Busy && !s.Closing() && !s.Parked() && !s.starved && !s.hasReadEnough() && s.hasRoom())
 }
 
 func (s *session) hasRoom() bool {
@@ -253,6 +257,9 @@ func (s *session) process(now host.Instant) (drained bool) {
 				s.worker.lookahead.add(s)
 				s.worker.lookahead.prepare()
 			}
+		}
+		if s.awaitsSubscriptions(s.group.next()) {
+			return false
 		}
 		r := s.group.take()
 		if s.Outstays(r.size, s.Client.Rights) {
@@ -300,7 +307,7 @@ func (s *session) tidy(now host.Instant) {
 	case s.Unwritten():
 		s.Task.RunBy(now.Add(probeTime))
 		deadline = s.mindUnread(now)
-	case s.Working.Waiting() || s.requests.Waiting() || s.Op.Step != nil || s.Holding(): // the client waits for the node
+	case s.Working.Waiting() || s.requests.Waiting() || s.Op.Step != nil || s.Holding() || s.subscribing.heldSince != 0: // the client waits for the node
 		s.HeardAt = now
 	case s.Socket.InputBytes() > 16*exec.SmallBytes || s.expected > 0:
 		deadline = s.HeardAt.Add(exec.StallTime)
@@ -325,6 +332,7 @@ func (s *session) close() { s.end(conn.Closed) }
 func (s *session) end(to conn.Stage) {
 	s.Advance(to)
 	s.Task.StopTimer()
+	s.srv.unconfirmed.Drop(&s.subscribing.lookout)
 	s.closeSocket()
 	s.link.Close()
 	if !s.Busy {

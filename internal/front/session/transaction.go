@@ -21,10 +21,13 @@ type transaction struct {
 	running []*watch
 }
 
-// resume is Resume, and ends the watches that the operation has kept.
+// resume is Resume, and ends the watches and listings that the operation has kept.
 func (s *session) resume() (ended bool) {
 	if ended = s.Resume(); ended && s.multi.running != nil {
 		s.multi.endRunning()
+	}
+	if ended {
+		s.passSubscriptions()
 	}
 	return ended
 }

@@ -50,6 +50,7 @@ func (w *worker) takeTurn() {
 		for _, s := range group {
 			s.inLine = false
 			s.answer(now)
+			s.endTurn()
 		}
 		if now >= until {
 			break

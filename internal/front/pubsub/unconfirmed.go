@@ -1,0 +1,113 @@
+package pubsub
+
+import (
+	"container/list"
+	"sync/atomic"
+
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/platform/rank"
+)
+
+// Some libraries keep a value under a key, and announce it on a channel of the same name. To await it they send
+// SUBSCRIBE and, with no wait for the answer, read the key on another connection. One Redis server runs those two in the
+// order of their arrival. Here a subscription needs its channel's home, and waits for its connection's earlier commands.
+// If the read passed it, the value could come in between, and would never be heard of.
+//
+// So a read of a key waits for the subscriptions to that name which its user has already sent to this process. Each
+// connection lists those in its input (lookout.go). One may still be unread in its socket, so a read first waits for a
+// poll (poll.go). journal/bugs/read-passed-a-subscription.md has the other options.
+
+// Unconfirmed lists the subscriptions that have arrived and have no answer yet. It is safe for concurrent use.
+type Unconfirmed struct {
+	// These spare other reads the lock.
+	total   atomic.Int32
+	buckets [1024]atomic.Int32
+
+	mu     rank.Mutex[rank.Leaf]
+	serial uint64                  // the last one's
+	queues map[userName]*list.List // of *listing, oldest first
+}
+
+// userName is a channel or key, as one user names it.
+type userName struct{ user, name string }
+
+// listing is an entry of Unconfirmed.
+type listing struct {
+	userName
+	owner   *Lookout
+	end     int64 // of its command, in the owner's input
+	serial  uint64
+	element *list.Element
+}
+
+func (u *Unconfirmed) bucket(name []byte) *atomic.Int32 {
+	return &u.buckets[resp.Slot(name)%len(u.buckets)]
+}
+
+func (u *Unconfirmed) add(l *listing) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.queues == nil {
+		u.queues = map[userName]*list.List{}
+	}
+	if u.queues[l.userName] == nil {
+		u.queues[l.userName] = list.New()
+	}
+	u.serial++
+	u.total.Add(1)
+	u.bucket([]byte(l.name)).Add(1)
+	l.serial, l.element = u.serial, u.queues[l.userName].PushBack(l)
+}
+
+func (u *Unconfirmed) remove(l *listing) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.total.Add(-1)
+	u.bucket([]byte(l.name)).Add(-1)
+	q := u.queues[l.userName]
+	if q.Remove(l.element); q.Len() == 0 {
+		delete(u.queues, l.userName)
+	}
+}
+
+// HoldsUp reports whether a connection's next command, which reads keys, is behind a subscription to one of their names.
+// Later subscriptions cannot add to its wait.
+func (u *Unconfirmed) HoldsUp(reader *Lookout, cl *command.Client, spec *command.Spec, args [][]byte) bool {
+	if u.total.Load() == 0 {
+		return false
+	}
+	for key := range spec.Keys(args) {
+		if u.bucket(key).Load() > 0 && u.holdsUpName(reader, userName{cl.Labels().User, string(key)}) {
+			return true
+		}
+	}
+	return false
+}
+
+func (u *Unconfirmed) holdsUpName(reader *Lookout, name userName) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	q := u.queues[name]
+	if q == nil {
+		return false
+	}
+	if reader.lastAwaited == 0 {
+		reader.lastAwaited = u.serial
+	}
+	for e := q.Front(); e != nil && e.Value.(*listing).serial <= reader.lastAwaited; e = e.Next() {
+		if owner := e.Value.(*listing).owner; !owner.isBehind(reader) {
+			reader.awaits = owner
+			return true
+		}
+	}
+	return false
+}
+
+// isBehind reports whether a connection's subscriptions are waiting for a reader, which must then not wait for them.
+func (l *Lookout) isBehind(reader *Lookout) bool {
+	for l != nil && l != reader {
+		l = l.awaits
+	}
+	return l != nil
+}
