@@ -47,7 +47,7 @@ func TestEventsThatOverflowTheBacklogOfMatchingAreReadAgain(t *testing.T) {
 func TestALimitedUsersPatternsCostOnlyTheMessagesThatItMayHear(t *testing.T) {
 	users := must(auth.ParseUsers("a data pw-a prefix=a:\nb data pw-b prefix=b:"))
 	atEachDoor(t, gateway.Config{Users: func() auth.Users { return users }}, func(w *world, dial func() *conn) {
-		a, b, long := dial().says("AUTH a pw-a", "+OK"), dial().says("AUTH b pw-b", "+OK"), strings.Repeat("x", 60<<10)
+		a, b, long := w.dial().says("AUTH a pw-a", "+OK"), dial().says("AUTH b pw-b", "+OK"), strings.Repeat("x", 60<<10)
 		greedy, modest := dial().says("AUTH a pw-a", "+OK"), dial().says("AUTH b pw-b", "+OK", "PSUBSCRIBE *x*", "*[…")
 		for i := range 80 {
 			greedy.says(fmt.Sprintf("PSUBSCRIBE *[x%d]*", i), "*[…", fmt.Sprintf("PSUBSCRIBE __keyspace*:%d:*", i), "*[…")
