@@ -42,6 +42,6 @@ The old poll also took one round for all of a worker's sockets, though a round t
 
 **What is left.** Nothing orders two gateways, and nothing can. Let gateway A be frozen, while B serves the `GET` and then the result's `SET` and `PUBLISH`. B must answer those, since A may be dead. In one run the caller's `SUBSCRIBE` was sent to A before the `GET`, and is delayed on its way until after the `PUBLISH`. In the other it is sent only after that. All servers see the same in both. So the subscriber either misses the result in the first, or hears an old message in the second, by any length of time. `TestKnownIssueAReadPassesASubscriptionOnAnotherGateway` shows it.
 
-That proof does not cover a caller whose two connections go straight to one node. The same rule could be built there, at the cost above for every direct read and with far more workers. It was not built, and `TestKnownIssueAReadPassesASubscriptionOnANode` shows the bug.
+That proof does not cover a caller whose two connections go [straight to one node](read-passed-a-subscription-on-a-node.md).
 
 **Third fix.** An independent tester (a model) showed that a read passed a subscription which was pipelined behind a `SET`, since that was listed only once the `SET` was answered. It is now listed at once (`TestAReadFollowsASubscriptionThatIsBehindAnUnansweredCommand`). So the read also waits for a slow script that is ahead of the subscription, for up to the timeout. Two more of its finds are open, with no attempt: a subscription behind a read that is waiting for its own poll, and one on a connection that has yet to reach a worker.

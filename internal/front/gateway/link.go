@@ -59,7 +59,7 @@ type link struct {
 	up, greeted, identified bool
 	confinable              bool        // see confine.go
 	knowsBrief              bool        // its node takes once.Brief
-	knowsMoves              bool        // and those of LISTEN.TO
+	knowsMoves              bool        // and the moves and limits of LISTEN.TO
 	grant                   *auth.Grant // the node's, or nil if that is not known (granted.go)
 
 	congested bool // a queue had to stop sending, because out was full
