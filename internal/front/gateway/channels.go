@@ -22,8 +22,9 @@ func (c *client) awaitsChannels(spec *command.Spec) bool {
 	if c.account.queues == nil {
 		return c.waitsInTime()
 	}
-	if changesSubscriptions(spec) {
+	if pubsub.ChangesSubscriptions(spec) {
 		c.extendRun()
+		c.changes.changing = true
 	}
 	return !spec.Publishes() && c.waitFor(c.unanswered())
 }
@@ -80,7 +81,7 @@ func (c *client) takePushes(now host.Instant) pubsub.Taking {
 	t := c.subscriber.Mailbox.Take(&c.out.Buf, c.out.unsent(), func(bytes int) bool { return !scarce(bytes) })
 	if c.batchEnded = c.batchEnded || len(c.out.Buf) > before; t.Answer != nil {
 		c.busy = false
-		c.unlistCurrent()
+		c.advanceRun()
 		c.state.SetSubscribed(t.Answer.Subscribed)
 	}
 	if t.Starved {

@@ -22,6 +22,7 @@ func (c *client) hold() {
 		c.held = held{began: now, worked: c.worked}
 	}
 	c.held.ended = host.Never
+	c.extendRun()
 }
 
 // fixDue is called when the next command has to wait for a window.

@@ -122,7 +122,7 @@ type Gateway struct {
 	linksUp  atomic.Int64
 	blocked  atomic.Int64 // clients in a blocking pop
 
-	unconfirmed unconfirmed
+	unconfirmed pubsub.Unconfirmed
 
 	plainPort, clusterPort *port
 	accepting              atomic.Int64 // listeners that may bring another connection

@@ -106,13 +106,3 @@ func TestKnownIssueAGatewayThatStartsTakesAnyClusterAtItsAddresses(t *testing.T)
 	seat := w.dial().send("GET seat").next()
 	known.Issue(t, seat.String() == "_", "GET gave %s", seat)
 }
-
-func TestKnownIssueAReadPassesASubscriptionThatIsBehindARead(t *testing.T) {
-	w := newWorld(t, gateway.Config{Workers: 1})
-	w.ShortIO = 0
-	caller, sub, far := w.dial(), w.dial(), w.keyApartFrom("a")
-	w.Slow(w.front, w.active(far), 100*ms, 0)
-	w.inOneRound([]*conn{caller, sub, caller}, []string{"PING"}, []string{"GET " + far, "SUBSCRIBE a"}, []string{"GET a"})
-	count := caller.expect("+PONG", "_").send("PUBLISH a 42").next()
-	known.Issue(t, count.String() == ":0", "PUBLISH gave %s", count)
-}

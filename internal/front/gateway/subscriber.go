@@ -69,11 +69,8 @@ func ChangeOf(spec *command.Spec, args [][]byte, cl *command.Client) Change {
 
 // Subscribes reports whether a command is a SUBSCRIBE or one of its kin.
 func Subscribes(spec *command.Spec) bool {
-	return changesSubscriptions(spec) && !strings.HasSuffix(spec.Name, "unsubscribe")
+	return pubsub.ChangesSubscriptions(spec) && !strings.HasSuffix(spec.Name, "unsubscribe")
 }
-
-// changesSubscriptions reports whether a command is a Change.
-func changesSubscriptions(spec *command.Spec) bool { return strings.HasSuffix(spec.Name, "subscribe") }
 
 // change is one that is waiting for feeds. It takes effect, and is answered, once each of its topics' sources has pushed
 // all that was saved before it began. So a subscriber hears all that is published between the answer to its SUBSCRIBE

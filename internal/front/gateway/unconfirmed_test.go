@@ -196,3 +196,12 @@ func TestAReadFollowsASubscriptionThatIsBehindAnUnansweredCommand(t *testing.T) 
 	w.pass(ms)
 	caller.says("GET a", "_", "PUBLISH a 42", ":1")
 }
+
+func TestAReadFollowsASubscriptionThatIsBehindARead(t *testing.T) {
+	w := newWorld(t, gateway.Config{Workers: 1})
+	w.ShortIO = 0
+	caller, sub, far := w.dial(), w.dial(), w.keyApartFrom("a")
+	w.Slow(w.front, w.active(far), 100*ms, 0)
+	w.inOneRound([]*conn{caller, sub, caller}, []string{"PING"}, []string{"GET " + far, "SUBSCRIBE a"}, []string{"GET a"})
+	caller.expect("+PONG", "_").says("PUBLISH a 42", ":1")
+}

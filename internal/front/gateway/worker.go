@@ -6,6 +6,7 @@ import (
 
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 )
@@ -21,7 +22,7 @@ type worker struct {
 	touchedLinks   []*link
 	touchedClients []*client
 	heard          []heard
-	nextPoll       *poll
+	pollster       pubsub.Pollster
 
 	turns      turns
 	overload   overload
@@ -63,6 +64,7 @@ func newWorker(g *Gateway) (*worker, error) {
 	w := &worker{Loop: l, Gateway: g, now: g.host.Now(), accounts: map[login]*account{}}
 	w.tally, w.reporter.task = command.NewTally(), l.NewTask(w.report)
 	w.turns.task, w.turns.roundLeft = l.NewTask(func() {}), roundWeight // the task only brings a round about
+	w.pollster = pubsub.Pollster{Workers: g.cfg.Workers, Timeout: g.cfg.Timeout}
 	l.SetBatcher(w)
 	if g.cfg.Users().Open() {
 		l.Do(func() { w.account(login{user: auth.DefaultUser}).join() }) // for good, so that the first client finds links

@@ -23,10 +23,8 @@ type Lookout struct {
 	next, searched int64
 	listed         []*listing
 
-	// If its next command is a read that waits, lastAwaited is the serial of the last subscription that it may wait for,
-	// and awaits has the present one. Unconfirmed's lock guards awaits.
-	lastAwaited uint64
-	awaits      *Lookout
+	// awaits has the subscription that its next command has last waited for, if any. Others read it under Unconfirmed's lock.
+	awaits *Lookout
 }
 
 const subscribe = "subscribe"
@@ -40,8 +38,8 @@ func BlocksView(spec *command.Spec) bool {
 	return spec != nil && (spec.Blocks() || spec.NoAuth || strings.HasPrefix(spec.Name, "changes."))
 }
 
-// Any reports whether the connection has listed subscriptions.
-func (l *Lookout) Any() bool { return len(l.listed) > 0 }
+// Any reports whether the connection has listed subscriptions, or waits for one.
+func (l *Lookout) Any() bool { return l.listed != nil || l.awaits != nil }
 
 // Look lists the subscriptions in a connection's input that are not listed yet. Call it before one is taken from the
 // input, and whenever the connection has to wait. It parses nothing unless there may be one.
@@ -103,7 +101,7 @@ func findSubscribe(b []byte) (at int, found bool) {
 
 // Pass says that the commands before an offset in a connection's input have started, and its subscriptions there are answered.
 func (u *Unconfirmed) Pass(l *Lookout, offset int64) {
-	if l.listed != nil || l.lastAwaited != 0 {
+	if l.Any() {
 		u.pass(l, offset)
 	}
 }
@@ -116,10 +114,10 @@ func (u *Unconfirmed) pass(l *Lookout, offset int64) {
 	if len(l.listed) == 0 {
 		l.listed = nil
 	}
-	if l.lastAwaited != 0 {
+	if l.awaits != nil {
 		u.mu.Lock()
 		defer u.mu.Unlock()
-		l.lastAwaited, l.awaits = 0, nil
+		l.awaits = nil
 	}
 }
 

@@ -71,31 +71,34 @@ func (u *Unconfirmed) remove(l *listing) {
 	}
 }
 
+// Behind is the serial of the last subscription that a read may have to wait for. It is zero when the read is first offered.
+type Behind struct{ last uint64 }
+
 // HoldsUp reports whether a connection's next command, which reads keys, is behind a subscription to one of their names.
 // Later subscriptions cannot add to its wait.
-func (u *Unconfirmed) HoldsUp(reader *Lookout, cl *command.Client, spec *command.Spec, args [][]byte) bool {
+func (u *Unconfirmed) HoldsUp(reader *Lookout, b *Behind, cl *command.Client, spec *command.Spec, args [][]byte) bool {
 	if u.total.Load() == 0 {
 		return false
 	}
 	for key := range spec.Keys(args) {
-		if u.bucket(key).Load() > 0 && u.holdsUpName(reader, userName{cl.Labels().User, string(key)}) {
+		if u.bucket(key).Load() > 0 && u.holdsUpName(reader, b, userName{cl.Labels().User, string(key)}) {
 			return true
 		}
 	}
 	return false
 }
 
-func (u *Unconfirmed) holdsUpName(reader *Lookout, name userName) bool {
+func (u *Unconfirmed) holdsUpName(reader *Lookout, b *Behind, name userName) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	q := u.queues[name]
 	if q == nil {
 		return false
 	}
-	if reader.lastAwaited == 0 {
-		reader.lastAwaited = u.serial
+	if b.last == 0 {
+		b.last = u.serial
 	}
-	for e := q.Front(); e != nil && e.Value.(*listing).serial <= reader.lastAwaited; e = e.Next() {
+	for e := q.Front(); e != nil && e.Value.(*listing).serial <= b.last; e = e.Next() {
 		if owner := e.Value.(*listing).owner; !owner.isBehind(reader) {
 			reader.awaits = owner
 			return true

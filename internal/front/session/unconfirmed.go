@@ -14,9 +14,11 @@ import (
 
 // subscribing is a session's part in that.
 type subscribing struct {
-	lookout pubsub.Lookout
-	polled  pubsub.Polled
-	last    *command.Spec // of the last command that it has taken from the input
+	lookout  pubsub.Lookout
+	behind   pubsub.Behind
+	poll     *pubsub.Poll  // the last that it has joined
+	polledTo int64         // the offset in its input up to which reads need no other
+	last     *command.Spec // of the last command that it has taken from the input
 	// heldSince is since when its next command has waited, or 0.
 	heldSince host.Instant
 	afterTurn []func() // to call when it leaves its worker's line
@@ -31,22 +33,25 @@ func (s *session) awaitsSubscriptions(r *request) bool {
 		if pubsub.ChangesSubscriptions(spec) {
 			u.Look(&sub.lookout, s.Client, s.Socket)
 		}
-	case !spec.Write && !s.multi.Open() && (s.awaitsPoll(r) || u.HoldsUp(&sub.lookout, s.Client, spec, r.args) && s.mayWaitOn()):
+	case !spec.Write && !s.multi.Open() && (s.awaitsPoll(r) || u.HoldsUp(&sub.lookout, &sub.behind, s.Client, spec, r.args) && s.mayWaitOn()):
 		sub.heldSince = cmp.Or(sub.heldSince, s.Request.Now)
 		return true
 	}
-	sub.last, sub.heldSince = r.spec, 0
+	sub.last, sub.heldSince, sub.behind = r.spec, 0, pubsub.Behind{}
 	return false
 }
 
 // awaitsPoll is only for a cluster of one node. In a larger one, no client can count on its connections' sharing a node.
-func (s *session) awaitsPoll(r *request) (waits bool) {
-	if m := s.srv.news.Load(); m != nil && len(m.Nodes) == 1 {
-		if waits, _ = s.worker.pollster.Await(&s.subscribing.polled, s.Task, s.Socket, r.size, s.Request.Now); waits {
-			s.worker.polls.Post()
-		}
+func (s *session) awaitsPoll(r *request) bool {
+	if m := s.srv.news.Load(); m == nil || len(m.Nodes) != 1 {
+		return false
 	}
-	return waits
+	sub := &s.subscribing
+	if at := s.Socket.Offset(); at+int64(r.size) > sub.polledTo {
+		sub.poll, sub.polledTo = s.worker.pollster.Join(s.Task, s.Request.Now), at+int64(s.Socket.Buffered())
+		s.worker.polls.Post()
+	}
+	return sub.poll.HoldsUp(s.Task, s.Request.Now)
 }
 
 // mayWaitOn looks again soon, unless the read has waited long enough.
