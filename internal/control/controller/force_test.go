@@ -3,6 +3,7 @@ package controller
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -52,6 +53,30 @@ func TestForcedRecoveryKeepsTheCopyOfAFormerMember(t *testing.T) {
 	}
 	if l := o.losses(t, false); len(l) != 1 || l[0].Source != "c" || o.m.Entries[0].Active != o.member(c) {
 		t.Errorf("got %s, and reported %+v", o, l)
+	}
+}
+
+func TestAFormerMemberIsNotRemovedWhileItsPartitionWaits(t *testing.T) {
+	for state, bringAbout := range map[string]func(*board){
+		"down":      func(*board) {},
+		"loading":   func(o *board) { o.restart(c) },
+		"answering": func(o *board) { o.restart(c); o.answer(c, 1, 5) },
+	} {
+		o := emptied()
+		bringAbout(o)
+		o.run(time.Second)
+		if err := o.operate(admin.Request{Op: admin.OpRemove, Node: "c"}); err == nil || !strings.Contains(err.Error(), "best copy") {
+			t.Errorf("%s: got %v", state, err)
+		}
+	}
+}
+
+func TestNewControllerJudgesTheLostNodesBeforeItRemovesAnother(t *testing.T) {
+	o := newBoard(a)
+	delete(o.reports, a)
+	o.Controller = New(o.Config, o.now)
+	if err := o.operate(admin.Request{Op: admin.OpRemove, Node: "c", DryRun: true}); !errors.Is(err, admin.ErrRetry) {
+		t.Errorf("got %v", err)
 	}
 }
 

@@ -265,6 +265,9 @@ func (d *draft) remove(q *admin.Request, n *partmap.Node) error {
 			return fmt.Errorf("partition %d still counts on the copy on %s: try again once it has been rebuilt elsewhere", p, n.Name)
 		}
 	}
+	if err := d.checkNoneWaits(n); err != nil {
+		return err
+	}
 	voters := slices.DeleteFunc(d.m.Voters(), func(id partmap.NodeID) bool { return id == n.ID })
 	up := slices.DeleteFunc(slices.Clone(voters), func(id partmap.NodeID) bool { return d.m.Node(id).Down })
 	switch {
@@ -280,6 +283,24 @@ func (d *draft) remove(q *admin.Request, n *partmap.Node) error {
 		}
 		d.Nodes = slices.DeleteFunc(d.Nodes, func(other *partmap.Node) bool { return other.ID == n.ID })
 		d.Remove = n.ID
+	}
+	return nil
+}
+
+// checkNoneWaits keeps a node while a forced recovery may need it. The map does not say who once held a copy, and a
+// node that is down or loading cannot.
+func (d *draft) checkNoneWaits(n *partmap.Node) error {
+	if n.Joining {
+		return nil
+	}
+	all := d.gatherNews()
+	for p, e := range d.m.Used() {
+		if !d.mayServe(e, cmp.Or(all[record.PartitionID(p)], &noNews).answers) {
+			return fmt.Errorf("partition %d is waiting, and %s may have its best copy: bring its nodes back, or run baton recover", p, n.Name)
+		}
+		if !slices.ContainsFunc(e.Set, func(m partmap.Member) bool { return d.reportOf(m.Node) != nil }) {
+			return admin.ErrRetry // a new controller has yet to find out whether they are lost
+		}
 	}
 	return nil
 }
