@@ -12,6 +12,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"example.com/baton/internal/testing/testcluster"
 	"example.com/baton/internal/testing/testcluster/wire"
 )
 
@@ -153,7 +154,7 @@ func TestImportReplacesNothingWithASourceThatHasRestarted(t *testing.T) {
 	m.do(s.client, "SET cart 1")
 	m.do(app, "SET cart 1")
 	importing := m.start("import", "--replace", "--until", "now", s.url)
-	soon(t, "it to ask for a snapshot", func() bool { return strings.Contains(s.client.Info(m.ctx, "replication").Val(), "wait_bgsave") })
+	m.awaitPSYNC(s.client)
 	s.Kill()
 	m.must(s.Restart(m.ctx))
 	m.do(s.client, "CONFIG SET repl-diskless-sync-delay 0")
@@ -169,7 +170,7 @@ func TestImportReplacesNothingWithASourceThatIsFlushedBeforeItsSnapshot(t *testi
 	m.do(s.client, "SET cart 1")
 	m.do(app, "SET cart 1")
 	importing := m.start("import", "--replace", "--until", "now", s.url)
-	soon(t, "it to ask for a snapshot", func() bool { return strings.Contains(s.client.Info(m.ctx, "replication").Val(), "wait_bgsave") })
+	m.awaitPSYNC(s.client)
 	m.do(s.client, "FLUSHALL")
 	m.do(s.client, "CONFIG SET repl-diskless-sync-delay 0")
 	importing.fails("flushed")
@@ -180,31 +181,122 @@ func TestImportReplacesNothingWithASourceThatIsFlushedBeforeItsSnapshot(t *testi
 
 func TestImportReplacesNothingWithASourceThatHasLostAllItsKeysSinceItWasAsked(t *testing.T) {
 	m := newMove(t)
-	s, app := m.source("--repl-diskless-sync-delay", "600"), m.baton(0)
-	m.do(s.client, "SET cart 1")
-	m.do(app, "SET cart 1")
-	importing := m.start("import", "--replace", "--until", "now", s.url)
-	soon(t, "it to ask for a snapshot", func() bool { return strings.Contains(s.client.Info(m.ctx, "replication").Val(), "wait_bgsave") })
-	m.do(s.client, "FLUSHALL", "CONFIG RESETSTAT", "CONFIG SET repl-diskless-sync-delay 0")
-	importing.fails("has none")
-	if app.Get(m.ctx, "cart").Val() != "1" {
-		t.Error("the last copy is gone")
+	app, empty := m.baton(0), m.source()
+	cluster, _ := m.startRedisCluster(1)
+	cart := keyOn(0, 3)
+	for name, lose := range map[string]func(*redis.Client){
+		"reset":             func(c *redis.Client) { m.do(c, "FLUSHALL", "CONFIG RESETSTAT") },
+		"reset and written": func(c *redis.Client) { m.do(c, "FLUSHALL", "CONFIG RESETSTAT", "SET session 1") },
+		"slot": func(c *redis.Client) {
+			m.do(c, fmt.Sprint("CLUSTER FLUSHSLOT ", c.ClusterKeySlot(m.ctx, cart).Val()), "SET {b} 1")
+		},
+		"replica": func(c *redis.Client) {
+			m.do(c, "REPLICAOF "+strings.ReplaceAll(empty.Addr, ":", " "))
+			soon(t, "the sync", func() bool { return strings.Contains(c.Info(m.ctx, "replication").Val(), "master_link_status:up") })
+			m.do(c, "REPLICAOF NO ONE", "SET session 1")
+		},
+	} {
+		c, url := cluster.Clients[0], "redis://baton@"+cluster.Servers[0].Addr
+		if name != "slot" {
+			s := m.source()
+			c, url = s.client, s.url
+		}
+		m.do(c, "SET "+cart+" 1", "CONFIG SET repl-diskless-sync-delay 600")
+		m.do(app, "SET "+cart+" 1")
+		importing := m.start("import", "--replace", "--until", "now", url)
+		m.awaitPSYNC(c)
+		lose(c)
+		m.do(c, "CONFIG SET repl-diskless-sync-delay 0")
+		if importing.fails("may have lost keys"); app.Get(m.ctx, cart).Val() != "1" {
+			t.Errorf("%s: the last copy is gone", name)
+		}
 	}
 }
 
-func TestImportLoadsEverySnapshotOnceItHasDeletedTheOldKeys(t *testing.T) {
-	const keys = 100_000
+func (m *move) awaitPSYNC(c *redis.Client) {
+	soon(m.t, "it to ask for a snapshot", func() bool { return strings.Contains(c.Info(m.ctx, "replication").Val(), "wait_bgsave") })
+}
+
+func TestImportReplacesKeysWithASourceThatHasOnlyThoseOfAWayBack(t *testing.T) {
 	m := newMove(t)
-	cluster, sharded := m.startRedisCluster(1)
-	app := m.baton(0)
-	m.fill(sharded, "{"+keyOn(0, 3)+"}", keys, 1)
-	m.do(sharded, "SET "+keyOn(1, 3)+" 1")
-	m.do(app, "SET old 1")
-	importing := m.start("import", "--replace", "redis://baton@"+cluster.Servers[0].Addr)
-	soon(t, "the old key to go", func() bool { return app.Exists(m.ctx, "old").Val() == 0 })
-	m.do(cluster.Clients[1], "FLUSHALL")
+	s := m.source()
+	m.do(s.client, "SET baton:follow:left 1")
+	m.do(m.baton(0), "SET old 1")
+	m.says("loaded 0 keys", "import", "--replace", "--until", "now", s.url)
+}
+
+func TestImportThatIsStoppedBeforeItsSnapshotTellsOfAFlush(t *testing.T) {
+	m := newMove(t)
+	s := m.source("--repl-diskless-sync-delay", "600")
+	m.do(m.baton(0), "SET cart 1")
+	importing := m.start("import", "--replace", s.url)
+	m.awaitPSYNC(s.client)
+	m.do(s.client, "FLUSHALL")
+	importing.signal(syscall.SIGTERM)
 	importing.fails("flushed")
-	if got := app.DBSize(m.ctx).Val(); got != keys+1 {
+}
+
+func TestImportLoadsEverySnapshotThatItHasThoughItsSourceIsFlushed(t *testing.T) {
+	for name, c := range map[string]struct {
+		old, keys int
+		stop      bool
+	}{
+		"replacing":                {old: 1, keys: 100_000},
+		"stopped while it deletes": {old: 30_000, keys: 100, stop: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMove(t)
+			cluster, sharded := m.startRedisCluster(1)
+			app := m.baton(0)
+			m.fill(sharded, "{"+keyOn(0, 3)+"}", c.keys, 1)
+			m.do(sharded, "SET "+keyOn(1, 3)+" 1")
+			m.fill(app, "old:", c.old, 1)
+			importing := m.start("import", "--replace", "redis://baton@"+cluster.Servers[0].Addr)
+			soon(t, "an old key to go", func() bool { return app.Exists(m.ctx, "old:0").Val() == 0 || app.DBSize(m.ctx).Val() < int64(c.old) })
+			if m.do(cluster.Clients[1], "FLUSHALL"); c.stop {
+				_ = importing.cmd.Process.Signal(syscall.SIGTERM) // the flush may have ended it
+			}
+			importing.fails("flushed")
+			if got := app.DBSize(m.ctx).Val(); got != int64(c.keys+1) {
+				t.Errorf("the cluster has %d keys", got)
+			}
+		})
+	}
+}
+
+func TestImportIntoAnEmptyClusterLoadsWhatItHasBeforeItFails(t *testing.T) {
+	m := newMoveWith(t, testcluster.Options{Nodes: 1, Partitions: 2})
+	cluster, sharded := m.startRedisCluster(1, "--repl-diskless-sync-delay", "600")
+	m.fill(sharded, "cart:", 100, 1)
+	importing := m.start("import", "redis://baton@"+cluster.Servers[0].Addr)
+	m.awaitPSYNC(cluster.Clients[0])
+	m.Nodes()[0].Freeze()
+	for _, server := range cluster.Clients {
+		m.do(server, "CONFIG SET repl-diskless-sync-delay 0")
+	}
+	for _, server := range cluster.Clients {
+		soon(t, "the snapshot", func() bool { return strings.Contains(server.Info(m.ctx, "replication").Val(), "state=online") })
+	}
+	m.awaitSurveys(cluster.Clients[0])
+	m.do(cluster.Clients[0], "CLUSTER SETSLOT 0 MIGRATING "+cluster.Clients[1].ClusterMyID(m.ctx).Val())
+	importing.await("moving slots")
+	m.Nodes()[0].Thaw()
+	importing.fails("moving slots")
+	if got := m.baton(0).DBSize(m.ctx).Val(); got != 100 {
 		t.Errorf("the cluster has %d keys", got)
+	}
+}
+
+func TestImportLoadsTheFileThatItChecked(t *testing.T) {
+	const old = 30_000
+	m := newMove(t)
+	s, app := m.source(), m.baton(0)
+	m.do(s.client, "SET cart 1")
+	m.fill(app, "old:", old, 1)
+	importing := m.start("import", "--replace", m.save(s))
+	soon(t, "an old key to go", func() bool { return app.DBSize(m.ctx).Val() < old })
+	m.do(s.client, "FLUSHALL", "SAVE")
+	if m.must(importing.wait()); app.Get(m.ctx, "cart").Val() != "1" {
+		t.Error("the last copy is gone")
 	}
 }

@@ -50,6 +50,7 @@ type job struct {
 
 	loaded, expired, leftOut atomic.Int64 // keys
 	followed, copied         atomic.Int64 // writes, and the keys that were copied in their place
+	deleted                  atomic.Int64 // old keys
 	searched                 atomic.Int64 // keys, for untold changes
 }
 

@@ -46,30 +46,43 @@ func (j *job) replicate(stop context.Context) error {
 	if !starting() {
 		return errStopped
 	}
-	w := &watcher{job: j, keys: primaries.Keys()}
+	return j.followAll(ctx, stop, primaries, replacing)
+}
+
+// followAll runs the shards and their watcher. The end of one ends the others' links, but not their loads: what they have
+// received may be the last copy. Only a stop gives those up, and not once they are to replace old keys.
+func (j *job) followAll(ctx, stop context.Context, primaries redisio.Primaries, replacing *replacement) error {
+	loading, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	linked, hangUp := context.WithCancel(ctx)
+	group, linked := errgroup.WithContext(linked)
+	w := &watcher{job: j, keys: primaries.Keys(), replacing: replacing}
 	marks, warnings := new(marks), &warnings{log: j.Log}
 	for _, p := range primaries {
-		w.shards = append(w.shards, &shard{
-			job: j, slots: p.Slots, marks: marks, warnings: warnings, primary: p,
-			replacement: replacing, hadKeys: redisio.Primaries{p}.Keys() > 0, endLoad: replacing.addLoad(),
-		})
+		s := &shard{job: j, slots: p.Slots, marks: marks, warnings: warnings, atFirst: p, loading: loading, primary: p, replacement: replacing}
+		w.shards = append(w.shards, s)
+		group.Go(func() error { return s.run(linked) })
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	for _, s := range w.shards {
-		group.Go(func() error {
-			err := s.run(ctx)
-			s.endLoad()
-			return replacing.holdBack(err)
-		})
+	err := w.run(linked, stop)
+	if cause := cmp.Or(context.Cause(linked), err); cause != nil && !errors.Is(cause, errStopped) && !w.loadedOnce {
+		j.Log.Warn("ending, once what has been received is dealt with", "cause", cause) // in case it is killed first
 	}
-	group.Go(func() error {
-		err := w.run(ctx, stop)
-		if err == nil { // else the group stops the shards, once it has taken this error for the first
-			cancel()
+	hangUp()
+	if replacing.callOff() || w.loadedOnce {
+		defer context.AfterFunc(stop, giveUp)()
+	}
+	if err = cmp.Or(group.Wait(), err); err != nil && !errors.Is(err, errStopped) {
+		return err
+	}
+	if err == nil && !slices.ContainsFunc(w.shards, func(s *shard) bool { return !s.whole }) {
+		return nil
+	}
+	for _, s := range w.shards { // errStopped's advice must not delete a last copy
+		if err := s.checkNotEmptied(&s.primary); err != nil {
+			return fmt.Errorf("follow %s: %w", s.primary.Addr, err)
 		}
-		return replacing.holdBack(err)
-	})
-	return group.Wait()
+	}
+	return errStopped
 }
 
 // checkSource refuses before anything is deleted.
@@ -96,8 +109,10 @@ func (j *job) checkSource(ctx context.Context, primaries redisio.Primaries) erro
 // watcher surveys the source. That tells it of failovers, how far behind the import is, and when it has caught up.
 type watcher struct {
 	*job
-	shards []*shard
-	keys   int64 // that the source had at the start
+	shards     []*shard
+	keys       int64 // that the source had at the start
+	replacing  *replacement
+	loadedOnce bool // every shard has been whole
 }
 
 // standing is how far the import is from the source, as of some survey.
@@ -130,7 +145,8 @@ func (w *watcher) run(ctx, stop context.Context) error {
 				return err
 			}
 		}
-		if work := w.loaded.Load() + w.followed.Load() + w.copied.Load() + w.searched.Load(); work != done || stop.Err() == nil {
+		w.loadedOnce = w.loadedOnce || !now.loading
+		if work := w.deleted.Load() + w.loaded.Load() + w.followed.Load() + w.copied.Load() + w.searched.Load(); work != done || stop.Err() == nil {
 			done, nearerAt = work, began
 		}
 		finished := !stopAt.IsZero() && !now.loading && !now.upTo.Before(stopAt)
@@ -145,7 +161,7 @@ func (w *watcher) run(ctx, stop context.Context) error {
 			return nil // a shard has the error
 		case finished:
 			return nil
-		case stop.Err() != nil && now.loading:
+		case stop.Err() != nil && now.loading && (w.loadedOnce || w.replacing.callOff()):
 			return errStopped
 		case stop.Err() != nil && began.Sub(nearerAt) > stopPatience:
 			since := "its snapshot"

@@ -1,10 +1,11 @@
 package importer
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -37,19 +38,20 @@ func (j *job) deleteOldKeys(ctx context.Context) error {
 	return j.target.withDatabases(ctx, func(c *redisio.Conn, databases []int) error {
 		return eachKey(c, databases, func(_ int, key []byte) error {
 			c.AddReplacement(key)
+			j.deleted.Add(1)
 			return nil
 		})
 	})
 }
 
-// A replacement is where the shards of a live source meet. The last to come deletes the old keys.
+// A replacement is where the shards of a live source meet. The last to come deletes the old keys. The snapshots may be
+// the last copy from then on, so a replacement that has begun cannot be called off.
 type replacement struct {
 	awaited atomic.Int64
-	done    chan struct{}
-	decide  sync.Once // whether they are deleted
-	deletes bool
-	failure error // of that
-	loads   sync.WaitGroup
+	decide  sync.Once
+	begun   bool
+	done    chan struct{} // closed after the deletion
+	failure error         // of that
 }
 
 func newReplacement(shards int) *replacement {
@@ -58,56 +60,31 @@ func newReplacement(shards int) *replacement {
 	return r
 }
 
-// addLoad returns what a shard calls once it has loaded its snapshot, or cannot.
-func (r *replacement) addLoad() (end func()) {
+// begin reports false if it has been called off.
+func (r *replacement) begin() bool {
+	r.decide.Do(func() { r.begun = true })
+	return r.begun
+}
+
+// callOff reports false if it is too late. A nil replacement never begins.
+func (r *replacement) callOff() bool {
 	if r == nil {
-		return func() {}
+		return true
 	}
-	r.loads.Add(1)
-	return sync.OnceFunc(r.loads.Done)
+	r.decide.Do(func() {})
+	return !r.begun
 }
 
-// mayDelete reports false if the import has failed first.
-func (r *replacement) mayDelete() bool {
-	r.decide.Do(func() { r.deletes = true })
-	return r.deletes
-}
+// emptying has the commands at which the stream would stop the import, as the source's counts name them.
+var emptying = []string{"flushall", "flushdb", "swapdb", "sflush", "cluster|flushslot"}
 
-// holdBack returns an error when it may end the import. Once the old keys go, the snapshots may be the last copy.
-func (r *replacement) holdBack(err error) error {
-	if r != nil && err != nil {
-		if r.decide.Do(func() {}); r.deletes {
-			r.loads.Wait()
-		}
-	}
-	return err
-}
-
-// emptyings changes whenever a server may have lost all its keys.
-type emptyings struct {
-	run     string
-	flushes int64
-}
-
-// checkNotEmptied keeps the old keys from being replaced by those of a server that may have lost its own since it was
-// first asked.
-func (s *shard) checkNotEmptied() error {
-	if s.replacement == nil {
-		return nil
-	}
-	conn, err := s.dialSource()
-	if err != nil {
-		return sourceError{err}
-	}
-	defer conn.Close()
-	reply, err := conn.Call("INFO", "all")
-	if err != nil {
-		return sourceError{err}
-	}
-	info := redisio.ParseInfo(reply)
-	now := emptyings{info["run_id"], info.Calls("flushall") + info.Calls("flushdb")}
-	if s.atFirst = cmp.Or(s.atFirst, now); now != s.atFirst {
-		return s.keep("it has been restarted, replaced or flushed before its snapshot came, and may have lost keys")
+// checkNotEmptied stands in for the stream, which tells nothing of the time before the snapshot, and is unread until
+// that is loaded.
+func (s *shard) checkNotEmptied(now *redisio.Primary) error {
+	promoted := now.ForkedFrom != s.atFirst.ForkedFrom && strings.Trim(now.ForkedFrom, "0") != ""
+	ran := func(name string) bool { return now.Counts.Calls(name) != s.atFirst.Counts.Calls(name) }
+	if now.RunID != s.atFirst.RunID || promoted || wereReset(s.atFirst.Counts, now.Counts) || slices.ContainsFunc(emptying, ran) {
+		return s.keep("it has been restarted, replaced, flushed or had its counts reset since the import began, and may have lost keys")
 	}
 	return nil
 }
@@ -115,32 +92,37 @@ func (s *shard) checkNotEmptied() error {
 // receive returns the snapshot on a link, and the one to load. Those are the same unless there are old keys. Then it
 // moves the snapshot into held, and returns once they are gone.
 func (s *shard) receive(ctx context.Context, link io.Reader, held *spool) (sent, toLoad *rdb.File, _ error) {
-	if s.replacement == nil {
+	r := s.replacement
+	if r == nil {
 		sent = rdb.NewFile(link)
 		return sent, sent, nil
 	}
 	sent = rdb.NewFile(io.TeeReader(link, held))
-	keys, err := checkSnapshot(sent)
-	if err != nil {
+	if _, err := checkSnapshot(sent); err != nil {
 		return nil, nil, err
 	}
-	if err := s.checkNotEmptied(); err != nil {
+	if err := s.ask(func() error {
+		now, err := s.from.Describe()
+		if err != nil {
+			return sourceError{err}
+		}
+		return s.checkNotEmptied(now)
+	}); err != nil {
 		return nil, nil, err
-	}
-	if keys == 0 && s.hadKeys {
-		return nil, nil, s.keep("it had keys when it was first asked, but its snapshot has none")
 	}
 	_ = held.add(nil, io.EOF)
-	r := s.replacement
-	if r.awaited.Add(-1) == 0 && r.mayDelete() {
-		r.failure = s.deleteOldKeys(ctx)
+	if r.awaited.Add(-1) == 0 && r.begin() {
+		r.failure = s.deleteOldKeys(s.loading)
 		close(r.done)
 	}
 	select {
 	case <-r.done:
-		s.replacement = nil
-		return sent, rdb.NewFile(held), r.failure
 	case <-ctx.Done():
-		return nil, nil, ctx.Err()
+		if r.callOff() {
+			return nil, nil, sourceError{ctx.Err()}
+		}
+		<-r.done
 	}
+	s.replacement = nil
+	return sent, rdb.NewFile(held), r.failure
 }

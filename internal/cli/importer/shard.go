@@ -34,6 +34,8 @@ type shard struct {
 	slots    *redisio.SlotSet
 	marks    *marks
 	warnings *warnings
+	atFirst  redisio.Primary // as the import found it
+	loading  context.Context // see followAll
 
 	// These belong to run.
 	streamID    string // the stream's replication id, or "" if a snapshot is needed
@@ -41,9 +43,6 @@ type shard struct {
 	database    int    // that the stream has selected
 	written     map[int]bool
 	replacement *replacement // nil unless the cluster still has its old keys
-	hadKeys     bool         // at the start
-	endLoad     func()       // see addLoad
-	atFirst     emptyings    // of the server that was first asked to replace them
 	transaction *transaction // nil outside one
 	stale       staleKeys
 	copyRefused bool                // so the next are waited for, which tells a full disk from other refusals
@@ -74,7 +73,8 @@ type sourceError struct{ error }
 
 func (e sourceError) Unwrap() error { return e.error }
 
-// run follows the source until ctx ends. It finishes the batch or the copies that it is writing then.
+// run follows the source until ctx ends. It finishes the batch or the copies that it is writing then, and loads what it
+// has received of a snapshot.
 func (s *shard) run(ctx context.Context) (err error) {
 	if s.to, err = s.target.dial(context.WithoutCancel(ctx)); err != nil {
 		return err
@@ -91,8 +91,8 @@ func (s *shard) run(ctx context.Context) (err error) {
 		err := s.follow(ctx, linking, p)
 		hangUp()
 		switch {
-		case ctx.Err() != nil && !s.whole:
-			return errStopped
+		case s.loading.Err() != nil && !s.whole:
+			return nil // the watcher has given the load up
 		case !errors.As(err, new(sourceError)) || lasting(err) || errors.Is(err, errSpool):
 			return fmt.Errorf("follow %s: %w", p.Addr, err)
 		case ctx.Err() != nil:
@@ -109,9 +109,6 @@ func (s *shard) run(ctx context.Context) (err error) {
 func (s *shard) follow(ctx, linking context.Context, p redisio.Primary) (err error) {
 	s.from, s.dialSource = nil, func() (*redisio.Conn, error) { return s.Redis.DialPrimary(linking, &p, redisio.DefaultPatience) }
 	s.backToFork(&p)
-	if err := s.checkNotEmptied(); err != nil {
-		return err
-	}
 	link, err := s.dialSource()
 	if err != nil {
 		return sourceError{err}
@@ -148,7 +145,6 @@ func (s *shard) follow(ctx, linking context.Context, p redisio.Primary) (err err
 		if stream, err = s.loadSnapshot(ctx, in, p.Addr); err != nil {
 			return err
 		}
-		s.endLoad()
 		s.streamID, s.offset, s.lastWrite, s.deletions, s.transaction = words[1], offset, offset, deletions{}, nil
 	case len(words) == 2 && words[0] == "+CONTINUE" && s.streamID != "":
 		s.stale.rewind(s.offset)
@@ -232,15 +228,15 @@ func readLine(in *bufio.Reader, addr string) (string, error) {
 // loadSnapshot replaces the shard's keys, and returns the stream that follows them. A snapshot comes behind "$" and its
 // length, or between "$EOF:" and a mark, and that mark again.
 func (s *shard) loadSnapshot(ctx context.Context, in *bufio.Reader, addr string) (io.Reader, error) {
-	s.mu.Lock()
-	again := s.whole
-	s.streamID, s.whole, s.appliedIn, s.applied, s.ahead, s.upTo = "", false, "", 0, nil, time.Time{}
-	s.mu.Unlock()
 	if len(s.written) > 0 {
 		if err := s.keep("it cannot resume its stream, and may have lost or flushed keys meanwhile"); err != nil {
 			return nil, err
 		}
 	}
+	s.mu.Lock()
+	again := s.whole
+	s.streamID, s.whole, s.appliedIn, s.applied, s.ahead, s.upTo = "", false, "", 0, nil, time.Time{}
+	s.mu.Unlock()
 	if again {
 		s.Log.Warn("the source cannot resume its stream, so its keys are loaded anew", "source", addr)
 	}
@@ -257,7 +253,7 @@ func (s *shard) loadSnapshot(ctx context.Context, in *bufio.Reader, addr string)
 	// Older keys stay until the whole snapshot has come, in case the source is lost meanwhile.
 	s.forget(everyDatabase)
 	over, loaded := len(s.written) > 0, map[uint64]struct{}{}
-	err = s.load(ctx, f, over, func(k *rdb.Key) (redisio.Value, error) {
+	err = s.load(s.loading, f, over, func(k *rdb.Key) (redisio.Value, error) {
 		if k.Name != nil && !s.slots[resp.Slot(k.Name)] {
 			return nil, errResharding
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"example.com/baton/internal/cli/redisio"
 	"example.com/baton/internal/front/resp"
@@ -25,11 +26,21 @@ var untoldInTimelines = []string{"xreadgroup", "xclaim", "xautoclaim", "xdelex",
 
 // note takes two looks at a source's counts of commands.
 func (u *untold) note(earlier, later redisio.Info) {
-	const resets = "cmdstat_config|resetstat"
-	unbroken := later[resets] == earlier[resets] && later.Calls("info") > earlier.Calls("info")
+	unbroken := !wereReset(earlier, later) && later.Calls("info") > earlier.Calls("info")
 	mayHaveRun := func(name string) bool { return !unbroken || later.Calls(name) > 0 }
 	u.strings = u.strings || mayHaveRun("bitfield")
 	u.timelines = u.timelines || slices.ContainsFunc(untoldInTimelines, mayHaveRun)
+}
+
+// wereReset takes two such looks too. A reset counts itself, but as the first each time.
+func wereReset(earlier, later redisio.Info) bool {
+	for field := range earlier {
+		if name, isCount := strings.CutPrefix(field, "cmdstat_"); isCount && later.Calls(name) < earlier.Calls(name) {
+			return true
+		}
+	}
+	const resets = "cmdstat_config|resetstat"
+	return later[resets] != earlier[resets]
 }
 
 // A searchState says how far a shard is with that.

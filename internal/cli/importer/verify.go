@@ -75,14 +75,23 @@ func (j *job) compare(ctx context.Context) (v *verifier, err error) {
 	}
 	defer every(reportEvery, func() { v.Log.Info("comparing", "keys", v.compared.Load()) })()
 	if j.Redis == nil {
-		err = v.eachFile(ctx, lanes, v.compareFile)
-		if err == nil {
-			err = v.findExtras(ctx)
-		}
+		err = v.compareFiles(ctx)
 	} else {
 		err = v.compareLive(ctx)
 	}
 	return v, cmp.Or(ctx.Err(), err) // a comparison that was stopped proves nothing
+}
+
+func (v *verifier) compareFiles(ctx context.Context) error {
+	files, err := openFiles(v.Files)
+	if err != nil {
+		return err
+	}
+	defer files.close()
+	if err := files.each(ctx, lanes, v.compareFile); err != nil {
+		return err
+	}
+	return v.findExtras(ctx)
 }
 
 func (v *verifier) differences() []string {

@@ -314,6 +314,15 @@ func since(version string, first, second int64) bool {
 	return slices.Compare([]int64{number(before), major(after)}, []int64{first, second}) >= 0
 }
 
+// Describe asks one server what a survey would. It has no Counts if it is not a primary.
+func (c *Conn) Describe() (*Primary, error) {
+	s, err := describe(c)
+	if err != nil {
+		return nil, err
+	}
+	return &s.Primary, nil
+}
+
 func describe(c *Conn) (*server, error) {
 	reply, err := c.Call("INFO")
 	if err != nil {
