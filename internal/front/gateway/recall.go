@@ -200,6 +200,9 @@ func (q *queue) endRecall() {
 	if q.head == nil || c.forRoom {
 		return
 	}
+	if q.opening { // that request waits for nothing, and all writes wait for it
+		defer q.sendAhead(func(r *request) bool { return r.verb == once.Open })
+	}
 	if c.forLoan {
 		q.passThoseThatAwaitLoans(void)
 		return

@@ -49,6 +49,8 @@ type Sweep struct {
 	at        record.PartitionID // of the next step, if there is more
 	more      bool
 	horizon   record.Index      // that partition's newest loan when the sweep came, if it waits for any
+	LoanSince host.Instant      // when the loan began that it has last waited for
+	Parked    partition.Verdict // Go unless Resume has just left it waiting for a partition
 	Failure   partition.Verdict // Go until it fails
 	gates     []partition.Gate  // of the steps, less those that have opened
 	Copies    int               // the fewest that hold one of its writes, or 0 if there are none
@@ -175,6 +177,7 @@ func (w *Sweep) step(t *partition.Txn, r *partition.Request) partition.Verdict {
 	if loan := w.Awaited(t.Tx.Held).Newest(cmp.Or(w.horizon, ^record.Index(0))); loan != 0 {
 		w.horizon, *r.LoanWait = loan, ledger.Wait{} // it need not insist, since later loans are not in its way
 		r.LoanWait.Meet(loan)
+		w.LoanSince = t.Desk().Since(loan)
 		t.Abort(false)
 		return w.step(t, r)
 	}
@@ -198,6 +201,7 @@ func (w *Sweep) forwards(v partition.Verdict) bool {
 // Resume goes as far as it can. When it reports true, the sweep has ended unless the executor is busy.
 func (w *Sweep) Resume() (done bool) {
 	x := w.x
+	w.Parked = partition.Verdict{}
 	if v, waits := x.AwaitRoom(); waits {
 		x.Task.RunBy(v.Until)
 		return false
@@ -215,6 +219,7 @@ func (w *Sweep) Resume() (done bool) {
 		case w.forwards(v):
 			return w.offload()
 		case v.Outcome == partition.Wait && x.Park(v.Until, partition.Deadline):
+			w.Parked = v
 			return false
 		default:
 			w.Failure = v

@@ -2,6 +2,7 @@ package tagged
 
 import (
 	"example.com/baton/internal/front/exec"
+	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/front/sweep"
 	"example.com/baton/internal/replica/partition"
@@ -30,7 +31,7 @@ func (tr *track) sweep(st exec.Step) (done bool) {
 	if w := tr.link.sweeps.Start(&tr.Executor, st.Spec, int(tr.copy.ID())); w != nil {
 		tr.ContinueWith(func() bool {
 			if !w.Resume() {
-				return false
+				return w.Parked.Outcome == partition.Wait && tr.handsSweepBack(w)
 			}
 			if w.Failure.Outcome == partition.Go {
 				w.Answer()
@@ -41,4 +42,13 @@ func (tr *track) sweep(st exec.Step) (done bool) {
 		})
 	}
 	return true
+}
+
+// handsSweepBack is handsBack for a sweep. One that is sent again waits for newer loans, so it stays for those that are young.
+func (tr *track) handsSweepBack(w *sweep.Sweep) bool {
+	if staleAt := w.LoanSince.Add(once.StaleTime); tr.Op.LoanWait.Waiting() && tr.Request.Now < staleAt {
+		tr.Task.RunBy(staleAt)
+		return false
+	}
+	return tr.handsBack(w.Parked)
 }

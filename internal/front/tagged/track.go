@@ -148,22 +148,30 @@ func (tr *track) turnAway(v partition.Verdict) (done bool) {
 		tr.RefuseTag(once.DiskFull)
 		return true
 	}
-	if v.Outcome == partition.Wait && tr.holdsOthersUp(v) {
-		switch {
-		case tr.Op.LoanWait.Waiting():
-			tr.handBackForLoan()
-		case tr.expiring:
-			tr.handBack(once.Expiring)
-			tr.handedBackFor = once.Busy // those behind it have got no further
-		default:
-			tr.handBack(once.Busy)
-		}
+	if v.Outcome == partition.Wait && tr.handsBack(v) {
 		return true
 	}
 	if v = tr.AwaitDatabase(tr.copy.ID(), v); v.Outcome == partition.Wait && tr.Park(v.Until, partition.Deadline) {
 		return false
 	}
 	tr.RefuseTag(tr.Env.RefusalFor(v).Wording(tr.firstSlot))
+	return true
+}
+
+// handsBack is given a verdict of Wait, and reports whether it has handed the request back.
+func (tr *track) handsBack(v partition.Verdict) bool {
+	if !tr.holdsOthersUp(v) {
+		return false
+	}
+	switch {
+	case tr.Op.LoanWait.Waiting():
+		tr.handBackForLoan()
+	case tr.expiring:
+		tr.handBack(once.Expiring)
+		tr.handedBackFor = once.Busy // those behind it have got no further
+	default:
+		tr.handBack(once.Busy)
+	}
 	return true
 }
 

@@ -157,6 +157,9 @@ func (ls *Locks) Has(a record.Attempt, i record.Index) bool {
 	return l != nil && l.Attempt == a
 }
 
+// Since returns when an open loan began.
+func (ls *Locks) Since(loan record.Index) host.Instant { return ls.byIndex[loan].since }
+
 // Wait is one command's. Its zero value waits for nothing.
 type Wait struct {
 	loan   record.Index
