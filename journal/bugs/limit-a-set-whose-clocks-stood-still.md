@@ -19,6 +19,7 @@ It was built on 881719b1, for writes only. It stops the loss, and is not in the 
 The case holds on its 3 seeds: the set answers `UNKNOWN`. The simulator's families `recovery`, `cluster` and `gateway` pass 100 seeds each.
 Of its 23 scripted tests on permits, fences, voters, upgrades and recoveries, `TestOneOfTwoVotersHasStoppedBeforeTheOtherIsRecoveredWithTheExcused` fails on 1 seed of 3.
 It expects a write to succeed just after its set is cut off, and that write gets `UNKNOWN`. By the argument above, any fix gives that up.
+The other two seeds pass only because the simulator's cut begins a millisecond late. With 2 ms more before the write, the second attempt fails all three.
 
 **Cost.** `baton bench kv --writes 100 --pipeline 1 --keys 5000 --duration 3s`, with 32 partitions and one worker a node. There were two runs of each.
 
@@ -31,7 +32,34 @@ It expects a write to succeed just after its set is cut off, and that write gets
 
 All nodes and the load shared four cores, so this mostly shows the work of the polls, which grows as nodes times voters. Separate machines were not measured, nor was asking only half the voters.
 
-**Why it stays.** A fix exists, and was left out for its cost and for want of an independent test. Above six nodes it slows every write, and a second without half the voters leaves writes in doubt, where a permit now bridges up to ten.
-Reads would still be stale for the rest of the permit, unless they paid the same.
+It also leaves reads stale. By reading, it leaves the loss for a gateway's clients: the gateway sends the write again, and a repeated reply has a read's gate.
 
-The code that was not kept is [a patch](../patches/poll-for-each-batch.patch).
+## A second attempt: one voter polls for all
+
+Every gate, a read's too, asks for a round when it is made. The node asks the first live voter, which polls once for all who wait, so the work grows with nodes plus voters. While that voter is silent or runs v0.4.0, nodes poll for themselves, at a pace set by the cluster's size.
+The case holds on its 3 seeds, and `gateway` passes 60.
+
+These are single runs of `baton bench kv --writes 50 --pipeline 1 --duration 5s` through a gateway, with 256 partitions and everything on four cores. Times are the median and slowest write, in ms, at `--rate 2000`.
+
+| Nodes | Run | Unchanged | With rounds |
+|---|---|---|---|
+| 60 | Operations a second, closed loop | 8,192 | 2,607 |
+| 60 | No fault | 0.8, 11 | 132, 237 |
+| 60 | A voter is frozen | 1.3, 92 | 63, 418 |
+| 60 | The controller is frozen, and was the one that polled | 1.5, 390 | 464, 957 |
+| 30, half on v0.4.0 | No fault | | 20, 114 |
+| 60, half on v0.4.0 | No fault | | 1,588, 2,808 |
+| 100 | No fault | 64, 682 | 3,940, 8,528 |
+| 100 | The controller is frozen | 39, 796 | 6,554, 10,355, with 1,533 timeouts and one `UNAVAILABLE` |
+
+No other run had an error, so up to 60 nodes and one fault it costs only speed.
+
+**Why it stays.** It breaks what [P5](../../docs/promises.md#p5-nothing-hangs) and v0.4.0 give: a node serves for 10 s without half the voters, so a bare majority can restart one node at a time.
+Three of seven real nodes were frozen, and a fourth was down for 3 s. The other three held the partition. Each of a gateway's four writers got `UNKNOWN`, and each of its four readers `UNAVAILABLE`.
+The unchanged program and v0.4.0 each answered over 5,500 commands with no error, the slowest in about 10 ms.
+
+That cannot be mended. Such a set hears from no other node, just as the one that has woken does, and one must serve while the other must not.
+`TestABareMajorityServesOnWhenOneOfItRestarts` and `TestASetThatIsCutOffHasStoppedBeforeItsSuccessorServes` fail on every seed for that reason.
+The outage takes only ordinary faults. The loss takes stopped clocks on a whole set, a cut, and an operator who has given that set's writes up, and they are still set aside.
+
+The second attempt is kept as [a patch](../patches/poll-for-each-batch.patch).
