@@ -119,9 +119,7 @@ func (q *queue) takeReceipt(r *request, answer []byte) {
 		return
 	}
 	r.sending = &sending{way: q.way(), reply: bytes.Clone(reply)}
-	if r.weight < heavyWeight { // a link's window must not wait for a home
-		q.load(r, r.weight)
-	}
+	q.load(r, r.weight)
 	q.inquire(receipt, c.endOf(r))
 }
 

@@ -16,7 +16,8 @@ import (
 // share their link's. So do light ones while it is congested, since hundreds of queues' windows add up to too much.
 //
 // A transaction or script that may publish is not over until its messages are posted, and counts for that long. Those have
-// a window of their own, so that a channel's home which is slow or out holds up no other command.
+// a window of their own, so that a channel's home which is slow or out holds up no other command. The heavy ones of all
+// partitions share one, since their messages may all go to one node.
 
 const (
 	heavyWeight = 32 << 10
@@ -68,6 +69,8 @@ type window struct {
 func (q *queue) windowFor(weight int, mayPublish bool) *window {
 	win := &q.light
 	switch {
+	case weight >= heavyWeight && mayPublish:
+		return &q.account.heavyMail
 	case weight >= heavyWeight:
 		return &q.link.heavy
 	case mayPublish:
