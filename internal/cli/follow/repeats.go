@@ -6,7 +6,7 @@ package follow
 //   - A batch that starts a partition afresh, with a rollback or a snapshot, repeats all that follows too.
 //   - Otherwise it has only one kind of line for the partition. A snapshot's end that came again would let changes in again.
 //   - A snapshot's lines set things, but for the patches that add to a large list. If those come again without their put,
-//     the list is then sent once more from that put.
+//     the list is then sent once more from that put. A Redis stream counts as a list here.
 
 import (
 	"context"
@@ -51,7 +51,7 @@ func (o openLists) note(lines []Line) (split [][]Line) {
 	for _, line := range lines {
 		p := line.Event.Partition
 		switch c := line.Change; {
-		case line.Event.Kind != changes.KindSnapshot || c.Type != changes.TypeList:
+		case line.Event.Kind != changes.KindSnapshot || c.Type != changes.TypeList && c.Type != changes.TypeStream:
 			delete(o, p)
 			begun[p] = true
 		case c.Op == changes.OpPut:

@@ -53,6 +53,12 @@ func (s *listSink) apply(line Line) {
 }
 
 func TestRepeatedBatchesLeaveASnapshotRight(t *testing.T) {
+	for _, kind := range []changes.Type{changes.TypeList, changes.TypeStream} {
+		t.Run(kind.String(), func(t *testing.T) { repeatBatchesOf(t, kind) })
+	}
+}
+
+func repeatBatchesOf(t *testing.T, value changes.Type) {
 	const length = 6
 	var events []changes.Event
 	var want [][]byte
@@ -61,7 +67,7 @@ func TestRepeatedBatchesLeaveASnapshotRight(t *testing.T) {
 	}
 	element := func(op changes.Op, seq uint64) changes.Change {
 		want = append(want, []byte(fmt.Sprint(len(want))))
-		return changes.Change{Seq: seq, Op: op, Type: changes.TypeList, Key: []byte("l"), Index: len(want) - 1, Elements: want[len(want)-1:], Last: true}
+		return changes.Change{Seq: seq, Op: op, Type: value, Key: []byte("l"), Index: len(want) - 1, Elements: want[len(want)-1:], Last: true}
 	}
 	add(changes.KindSnapshotBegin)
 	add(changes.KindSnapshot, element(changes.OpPut, 0))

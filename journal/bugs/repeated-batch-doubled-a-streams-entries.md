@@ -1,0 +1,13 @@
+# A repeated batch doubled a Redis stream's entries
+
+**Found by** an independent tester of the clients and connectors (a model).
+
+**How it showed.** A sink stored a batch from the middle of a snapshot and answered 503. It ended with 24,018 entries of 20,000.
+
+**Cause.** After a repeat only lists were sent again from their `put`, though a Redis stream's patches add too. Those of the other types set things.
+
+**Fix.** Both types are sent again.
+
+**Test.** `TestRepeatedBatchesLeaveASnapshotRight/stream`.
+
+**Cost.** During a snapshot, a follower keeps the lines of each partition's current Redis stream in memory.
