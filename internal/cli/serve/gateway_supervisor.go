@@ -98,7 +98,7 @@ type ward struct {
 
 // startWard runs the program by the name that this one was run by, so it finds one that has been installed since.
 // The ward is sent to quit when it retires or dies. Left is the store of one that has crashed, or nil.
-func startWard(quit chan<- *ward, left *handover.Store) (*ward, error) {
+func startWard(quit chan<- *ward, hangups chan<- os.Signal, left *handover.Store) (*ward, error) {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0)
 	if err != nil {
 		return nil, err
@@ -112,6 +112,9 @@ func startWard(quit chan<- *ward, left *handover.Store) (*ward, error) {
 		return nil, err
 	}
 	w.began, w.cmd.ExtraFiles, w.cmd.Stdout, w.cmd.Stderr = time.Now(), []*os.File{theirs}, os.Stdout, os.Stderr
+	// The ward inherits this, so a hangup cannot kill it before it listens for them. It reads its files after that.
+	signal.Ignore(syscall.SIGHUP)
+	defer signal.Notify(hangups, syscall.SIGHUP)
 	if err := w.cmd.Start(); err != nil {
 		return nil, errors.Join(err, w.socket.Close())
 	}
@@ -127,7 +130,7 @@ func startWard(quit chan<- *ward, left *handover.Store) (*ward, error) {
 }
 
 // supervise returns once ctx has ended, or no gateway is left that has not retired. It stops them all first.
-func supervise(ctx context.Context, hangups <-chan os.Signal, log *slog.Logger) error {
+func supervise(ctx context.Context, hangups chan os.Signal, log *slog.Logger) error {
 	replacements, quit, wards := make(chan os.Signal, 1), make(chan *ward), map[*ward]bool{}
 	signal.Notify(replacements, syscall.SIGUSR2)
 	defer func() {
@@ -138,7 +141,7 @@ func supervise(ctx context.Context, hangups <-chan os.Signal, log *slog.Logger) 
 			<-w.exited
 		}
 	}()
-	first, err := startWard(quit, nil)
+	first, err := startWard(quit, hangups, nil)
 	if err != nil {
 		return err
 	}
@@ -154,7 +157,7 @@ func supervise(ctx context.Context, hangups <-chan os.Signal, log *slog.Logger) 
 			}
 		case <-replacements:
 			forgetExited(wards)
-			if next, err := startWard(quit, nil); err != nil {
+			if next, err := startWard(quit, hangups, nil); err != nil {
 				log.Error("cannot start a successor, so the gateway stays", "error", err)
 			} else {
 				wards[next], serving = true, serving+1
@@ -175,7 +178,7 @@ func supervise(ctx context.Context, hangups <-chan os.Signal, log *slog.Logger) 
 				return fmt.Errorf("the gateway has ended: %s", w.cmd.ProcessState)
 			}
 			log.Error("the gateway has crashed, so another is started", "outcome", w.cmd.ProcessState.String())
-			next, err := startWard(quit, w.store)
+			next, err := startWard(quit, hangups, w.store)
 			if err != nil {
 				return err
 			}
