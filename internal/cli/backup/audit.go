@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"example.com/baton/internal/cli/client"
@@ -55,7 +57,8 @@ func (u *audit) checkNewest(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err = u.check(ctx, l); !isLost(err) {
+	// The store has just answered, so what a folder cannot read is the object.
+	if err = u.check(ctx, l); !isLost(err) && !errors.Is(err, syscall.EIO) && !errors.Is(err, syscall.EACCES) {
 		return err
 	}
 	u.loss.Store(&lostSet{l.Snapshots, err})

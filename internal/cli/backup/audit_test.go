@@ -1,8 +1,12 @@
 package backup
 
 import (
+	"context"
 	"crypto/sha256"
+	"io"
 	"os"
+	"strings"
+	"syscall"
 	"testing"
 
 	"example.com/baton/internal/cli/objects"
@@ -56,6 +60,34 @@ func TestAnAuditReturnsToTheSnapshotsOfAnArchiveThatGrowsFast(t *testing.T) {
 		err = u.checkSomeDigests(t.Context(), all)
 	}
 	if !isLost(err) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// badSectors cannot read the objects under a prefix.
+type badSectors struct {
+	objects.Store
+	prefix string
+}
+
+func (s badSectors) Get(ctx context.Context, name string) (io.ReadCloser, error) {
+	if strings.HasPrefix(name, s.prefix) {
+		return nil, &os.PathError{Op: "read", Path: name, Err: syscall.EIO}
+	}
+	return s.Store.Get(ctx, name)
+}
+
+func TestAnAuditTakesAnUnreadableObjectForLost(t *testing.T) {
+	store := objects.Folder(t.TempDir())
+	last := link{Name: markName{1, 0, 0, 1, false}, From: 1, Snapshots: "snapshots/", Cluster: Manifest{Level: format.Level4}}
+	if err := last.write(t.Context(), store); err != nil {
+		t.Fatal(err)
+	}
+	if err := witness(t.Context(), store, last.Name); err != nil {
+		t.Fatal(err)
+	}
+	u := &audit{store: badSectors{store, last.Snapshots}}
+	if err := u.checkNewest(t.Context()); u.loss.Load() == nil {
 		t.Errorf("got %v", err)
 	}
 }
