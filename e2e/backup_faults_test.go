@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -75,4 +76,29 @@ func TestAMomentBeforeARestoredClustersFirstUseOfADatabase(t *testing.T) {
 	soon(t, "the moment", func() bool { return app.Time(d.ctx).Val().After(moment.Add(lull)) })
 	d.must(gatewayApp(t, d.Cluster, 3).Set(d.ctx, "after", 1, 0).Err())
 	d.says("wrote 1 key in 4 partitions", "restore", dir, "--from", d.Addrs()[0], "--at", fmt.Sprint(moment.UnixMilli()), "--dry-run")
+}
+
+// The nodes that are left cannot tell this from a database that was used, and lost with its disks.
+func TestAMomentBeforeANewMapMayLackADatabase(t *testing.T) {
+	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 4})
+	d.set("cart", 10, 10, 100)
+	dir := d.backUp()
+	restoreToNow := func() []string {
+		moment := time.Now().Add(lull)
+		soon(t, "the moment", func() bool { return time.Since(moment) > lull })
+		d.set("cart", 100, 100, 100) // so no partition can have lost a change from before it
+		return []string{"restore", dir, "--from", d.Addrs()[0], "--at", fmt.Sprint(moment.UnixMilli()), "--dry-run"}
+	}
+	before := restoreToNow()
+	testcluster.KillAtOnce(d.Nodes()...)
+	for _, n := range d.Nodes() {
+		d.must(os.Remove(filepath.Join(n.Dir, "raft")))
+		d.must(n.Restart(d.ctx))
+	}
+	d.says("recovered 4 partitions", "recover", "--yes")
+	d.await("all is whole", isWhole)
+	d.refuses("may have given up a database", before...)
+	d.says("wrote", append(before, "--accept-uneven")...)
+	d.refuses("--accept-uneven", before...)
+	d.says("wrote", restoreToNow()...)
 }

@@ -30,7 +30,7 @@ func addMomentFlags(flags *pflag.FlagSet) *moment {
 	flags.Var(&w.from, "from", "client addresses of some nodes of the cluster that has the history since the backup")
 	flags.StringVar(&w.into, "into", "", "new folder for the backup as of --at (default: beside DEST)")
 	flags.BoolVar(&w.dryRun, "dry-run", false, "create no cluster: say how far back --from can go and, with --at, only write that folder")
-	flags.BoolVar(&w.acceptUneven, "accept-uneven", false, "with --from: go to --at though the cluster was busy then, so that a write may be kept without one from just before")
+	flags.BoolVar(&w.acceptUneven, "accept-uneven", false, "with --from: go to --at though the cluster was busy then, so that a write may be kept without one from just before, or though a recovery may have given up a database")
 	return w
 }
 
@@ -84,7 +84,7 @@ func (w *moment) bringForward(ctx context.Context, o *operator.Operator, dir str
 	earlier, err := backup.ReadManifest(ctx, into)
 	again := err == nil && earlier.Source == m.ID && earlier.AtMs == atMs && earlier.Occurrence == w.occurrence
 	if again && !earlier.Marked && !w.acceptUneven {
-		return nil, fmt.Errorf("%s may have a write without its cause: remove that folder to have the moment checked, or take that risk with --accept-uneven", into)
+		return nil, fmt.Errorf("%s may have a write without its cause, or lack a database: remove that folder to have the moment checked, or take that risk with --accept-uneven", into)
 	}
 	if again && slices.Equal(earlier.From, source.Addrs()) {
 		return verify(ctx, o, backup.Open, into, nil, parallel)

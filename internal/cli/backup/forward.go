@@ -14,6 +14,7 @@ import (
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cli/objects"
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
@@ -138,8 +139,14 @@ func (r *Reach) Forward(ctx context.Context, at Moment, acceptUneven bool, into 
 	m.Source, m.AtMs, m.Occurrence, m.From = r.backup.ID, at.Ms, at.Occurrence, r.from
 	return m, m.fill(ctx, func() error {
 		line := newTimeline(r.clocksApartMs)
-		if err := r.forwardAll(ctx, nodes, m, line, progress); err != nil {
+		epoch, err := r.forwardAll(ctx, nodes, m, line, progress)
+		if err != nil {
 			return err
+		}
+		if r.mayLackDatabases(epoch) {
+			if m.Marked = false; !acceptUneven {
+				return errMayLackDatabases
+			}
 		}
 		if !m.Marked && !acceptUneven {
 			return line.refusal(r.EarliestMs, at.Ms)
@@ -149,9 +156,22 @@ func (r *Reach) Forward(ctx context.Context, at Moment, acceptUneven bool, into 
 	})
 }
 
-// forwardAll writes every partition as of m's moment, and then again those that must step back from there.
-func (r *Reach) forwardAll(ctx context.Context, nodes *actives, m *Manifest, line *timeline, progress *Progress) error {
+var errMayLackDatabases = errors.New("a recovery since that moment made a new map, so it may have given up a database that was first used after the backup: " +
+	"choose a later moment or backup, or if there was no such database, pass --accept-uneven")
+
+// mayLackDatabases reports whether a new map has come since an epoch. That recovers every partition, with a leap in
+// its epoch, and cannot tell a database that has no copy left from one that was never used.
+func (r *Reach) mayLackDatabases(epoch record.Epoch) bool {
+	return len(r.backup.Databases) < partmap.Databases-1 && !slices.ContainsFunc(r.status.Partitions, func(p admin.Partition) bool {
+		return record.Epoch(p.Recovered) <= max(epoch, partmap.EpochPast(0))
+	})
+}
+
+// forwardAll writes every partition as of m's moment, and then again those that must step back from there. It returns
+// the lowest epoch that database 0 had then.
+func (r *Reach) forwardAll(ctx context.Context, nodes *actives, m *Manifest, line *timeline, progress *Progress) (record.Epoch, error) {
 	var mu sync.Mutex
+	lowest := ^record.Epoch(0)
 	var stops map[int]record.Index
 	tails, edges := map[int]*tail{}, map[int]edge{}
 	forward := func(ctx context.Context, conn *client.Conn, p int) error {
@@ -165,6 +185,9 @@ func (r *Reach) forwardAll(ctx context.Context, nodes *actives, m *Manifest, lin
 		mu.Lock()
 		defer mu.Unlock()
 		tails[p], edges[p] = state.tail, state.edge
+		if p < len(r.status.Partitions) {
+			lowest = min(lowest, state.base.Branches.At(state.base.Index).Epoch())
+		}
 		return nil
 	}
 	err := nodes.every(ctx, r.status, forward)
@@ -175,10 +198,10 @@ func (r *Reach) forwardAll(ctx context.Context, nodes *actives, m *Manifest, lin
 		err = nodes.each(ctx, r.status, slices.Collect(maps.Keys(stops)), forward)
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
 	m.Marked = line.isLull(edges)
-	return checkPlaces(tails, stops)
+	return lowest, checkPlaces(tails, stops)
 }
 
 // forward writes one partition of m, as of m's moment or an earlier record.
