@@ -184,9 +184,11 @@ func (c *Copy) decideRollback(q *StreamRequest, o *Opened) {
 		o.Rollback = Diverged
 	}
 	if recovery, mended := c.mendedAfter(branch); mended {
-		if o.Rollback, o.Snapshot, q.Past = Diverged, true, recovery.Seq; q.Seq == 0 {
-			o.Rollback = Trimmed
+		why := Diverged
+		if q.Seq == 0 {
+			why = Trimmed
 		}
+		o.Rollback, o.Snapshot, q.Past = why, true, recovery.Seq
 		return
 	}
 	pruned := branch == 0 && q.Branch < c.log.Branches[0].ID
