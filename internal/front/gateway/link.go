@@ -206,7 +206,7 @@ func (l *link) fail(why error) {
 
 func (l *link) takesRequests() bool {
 	l.noteDemand()
-	if l.up && l.out.unsent() >= maxLinkOutBytes {
+	if l.up && (l.congested || l.out.unsent() >= maxLinkOutBytes) { // or busy queues would take the room that others wait for
 		l.congested = true
 		return false
 	}
