@@ -13,9 +13,12 @@ func flushes(c *call) bool { return c.Relayed && c.args()[0] == "FLUSHALL" }
 
 func (k *checker) noteFlush(c *call) {
 	k.sweeps.flushes = append(k.sweeps.flushes, c)
+	var all []int
 	for p := range k.count + Databases - 1 {
 		k.testify(c, p)
+		all = append(all, p)
 	}
+	k.noteDoubts(c, all)
 }
 
 // addFlushes puts their parts among a group's calls.

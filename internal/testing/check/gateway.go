@@ -29,23 +29,19 @@ type gateways struct {
 	served map[string]map[int64]int64
 }
 
-// doubt is a call that was answered UNKNOWN.
+// doubt is a partition of a call that was answered UNKNOWN, until the connection is next served there.
 type doubt struct {
-	serial  int
-	got     int64
-	crosses bool
+	partition int
+	crosses   bool
 }
 
 func newGateways() gateways {
 	return gateways{timeouts: map[string]int64{}, backlogs: map[connID]backlog{}, doubts: map[connID][]doubt{}, served: map[string]map[int64]int64{}}
 }
 
-// noteOutcome keeps what mayLackMap and followsDoubt need of a call through a gateway.
+// noteOutcome keeps what mayLackMap needs of a call through a gateway.
 func (k *checker) noteOutcome(c *call) {
 	g := &k.gateways
-	if Code(c.Reply) == "UNKNOWN" {
-		g.doubts[c.conn] = append(g.doubts[c.conn], doubt{c.Serial, c.Got, c.Crosses || spansSlots(c)})
-	}
 	if c.Fate != answered {
 		return
 	}
@@ -76,7 +72,7 @@ const (
 func (k *checker) allowedFor(c *call, until int64) int64 {
 	timeout := k.gateways.timeouts[c.Node]
 	allowed := timeout + tripTime + int64(k.ClockDrift*float64(timeout+blocksFor(c))) + k.stalledFor(c)
-	if blocksFor(c) > 0 || c.Got-until > allowed && (k.mayLackMap(c.Node, until) || k.followsDoubt(c)) {
+	if blocksFor(c) > 0 || c.Got-until > allowed && (k.mayLackMap(c.Node, until) || c.FollowsDoubt) {
 		allowed += timeout / 10
 	}
 	return allowed
@@ -91,7 +87,7 @@ func (k *checker) stalledFor(c *call) (total int64) {
 }
 
 // mayLackMap reports that a gateway had served nothing by some time, since it was started or last had a fault.
-// Besides a blocking pop's own wait and followsDoubt, only that keeps a call from starting once its turn has come.
+// Besides a blocking pop's own wait and a doubt, only that keeps a call from starting once its turn has come.
 func (k *checker) mayLackMap(gateway string, by int64) bool {
 	since := int64(-forever)
 	for _, span := range k.faults.spans {
@@ -103,12 +99,24 @@ func (k *checker) mayLackMap(gateway string, by int64) bool {
 	return !ok || first > by
 }
 
-// followsDoubt reports that a call's connection has had a write answered UNKNOWN, and that one of the two is a crossing.
-// The gateway then starts the call only once it knows what became of that write.
-func (k *checker) followsDoubt(c *call) bool {
-	return slices.ContainsFunc(k.gateways.doubts[c.conn], func(d doubt) bool {
-		return d.got <= c.Got && d.serial != c.Serial && (d.crosses || c.Crosses || spansSlots(c))
+// noteDoubts is given a call's partitions. If its connection has a write in doubt in one, and either of the two may
+// be a crossing, a gateway starts the call only once it knows what became of that write.
+func (k *checker) noteDoubts(c *call, partitions []int) {
+	if !c.Relayed {
+		return
+	}
+	crosses := c.Crosses || spansSlots(c)
+	doubts := slices.DeleteFunc(k.gateways.doubts[c.conn], func(d doubt) bool {
+		shared := slices.Contains(partitions, d.partition)
+		c.FollowsDoubt = c.FollowsDoubt || shared && (d.crosses || crosses)
+		return shared && c.Fate == answered && blocksFor(c) == 0
 	})
+	if Code(c.Reply) == "UNKNOWN" {
+		for _, p := range partitions {
+			doubts = append(doubts, doubt{p, crosses})
+		}
+	}
+	k.gateways.doubts[c.conn] = doubts
 }
 
 // backlog is a connection's calls that have been waiting for each other.

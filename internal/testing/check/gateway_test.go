@@ -39,6 +39,7 @@ func TestGatewayRules(t *testing.T) {
 	messageAt := func(ms int64) check.Event {
 		return with(relayed("x", ms, 1000, "PUBLISH n <1>", unknown), func(e *check.Event) { e.Kind, e.Note = check.KindPublish, "n" })
 	}
+	lateRead := relayed("x", 3000, 1100, "MGET n m", []any{nil, nil})
 	popAt3 := relayed("x", 3000, 7000, "BLPOP q 1", []any{"q", "<1>"})
 	refusedAround3 := relayed("y", 2200, 1000, "INCR {q}n", unavailable)
 	mset := relayed("x", 100, 10, "MSET a <1> {a}b <1> c <2>", "OK")
@@ -100,6 +101,8 @@ func TestGatewayRules(t *testing.T) {
 		"an answer long after it":          {[]check.Event{relayed("x", 100, 1200, "GET n", nil)}, check.RulePrompt},
 		"it is a tenth late, with no map":  {[]check.Event{relayed("x", 100, 1100, "GET n", nil)}, ""},
 		"it is as late, with one":          {[]check.Event{relayed("y", 50, 10, "GET n", nil), relayed("x", 100, 1100, "GET n", nil)}, check.RulePrompt},
+		"it is, behind a doubt":            {[]check.Event{outage, doubt, served, lateRead}, ""},
+		"that doubt has been settled":      {[]check.Event{outage, doubt, relayed("x", 2000, 10, "GET n", nil), lateRead}, check.RulePrompt},
 		"it is late by a stall":            {[]check.Event{stall, relayed("x", 100, 1200, "GET n", nil)}, ""},
 		"it is later than that":            {[]check.Event{stall, relayed("x", 100, 1300, "GET n", nil)}, check.RulePrompt},
 		"an error that clients retry":      {[]check.Event{relayed("x", 100, 10, "GET n", check.Error{Text: "TRYAGAIN later"})}, check.RuleReply},

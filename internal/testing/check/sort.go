@@ -87,7 +87,12 @@ func (k *checker) shelve(partition int, c *call) {
 
 // sortCommand is given a call's parts, or just the call. The rules for blocking pops need a divided call too.
 func (k *checker) sortCommand(c *call, parts []*call) {
-	var told []int
+	var all, told []int
+	for _, part := range parts {
+		tag, _, _ := shape(part)
+		all = append(all, PartitionOf(tag, k.count))
+	}
+	k.noteDoubts(c, all)
 	for _, part := range parts {
 		tag, _, known := shape(part)
 		if !known {
