@@ -11,7 +11,7 @@
 **Fix.**
 
 - A node hands back writes with large replies once they have waited for 200 ms. The gateway refuses those that have less time left than that took.
-- A write that was sent late, behind commands of its connection that were answered, gets its timeout from its turn, as P8 allows. That adds at most half a timeout.
+- A pop that was sent late, behind commands of its connection that were answered, gets its timeout from its turn, as P8 allows. That adds at most half a timeout. Other writes get that only after a standstill, since their clients might give up first and send them again.
 - One whose time runs out while its gateway stands still gets a tenth of the timeout afterwards.
 - A write that may have popped, now also a script or transaction, is awaited past the timeout only while large replies fill its link.
 

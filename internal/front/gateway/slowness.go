@@ -3,8 +3,8 @@ package gateway
 // A write that has been sent can be given up only by calling it UNKNOWN, which also loses whatever it has popped.
 // So it is awaited for longer than a command that can still be refused, in three cases:
 //
-//   - It has spent its time waiting for its client's earlier commands, and those were answered.
-//   - The gateway has just stood still, so it may only now have sent the write, or have yet to read its answer.
+//   - It is a pop that has spent its time waiting for its client's earlier commands, and those were answered.
+//   - The gateway has stood still, so it may only now have sent the write, or have yet to read its answer.
 //   - It may have popped an element, and its answer is behind large replies that are arriving. Only this keeps a
 //     running gateway past the promised time. A delayed link or a stalled node does not look like that.
 
@@ -20,10 +20,12 @@ func (c *client) giveUpAt() host.Instant {
 	if c.worker.now < due || !r.wouldBeInDoubt() {
 		return due
 	}
-	if c.timedOutAt < c.turnAt { // but not for ever longer, since some clients time a whole pipeline
+	s := c.worker.standstill
+	stoodStill, pops := s.ended != 0 && s.ended > due.Add(-timeout), r.spec != nil && r.spec.HandsOver
+	if (stoodStill || pops) && c.timedOutAt < c.turnAt { // but not much longer, since some clients time a whole pipeline
 		due = max(due, min(c.turnAt.Add(timeout), due.Add(timeout/2)))
 	}
-	if s := c.worker.standstill; s.began <= due {
+	if stoodStill && s.began <= due {
 		due = max(due, s.ended.Add(timeout/10))
 	}
 	if q := r.queue; r.mayPop && q != nil && !q.upset {

@@ -43,10 +43,6 @@ func TestASlowPopIsGivenUpOnceItsNodeFallsSilent(t *testing.T) {
 	})
 }
 
-func TestAWriteThatWaitedForItsTurnIsNotLeftInDoubt(t *testing.T) {
-	newWorld(t, gateway.Config{}).dialSlowly().send("RPUSH q next").expect(":1", ":2")
-}
-
 func TestAPopOnADelayedLinkIsAnsweredAtItsTimeout(t *testing.T) {
 	w := newWorld(t, gateway.Config{})
 	popper, other := w.dial().says("RPUSH q job", ":1"), w.dial().says("LLEN q", ":1")
