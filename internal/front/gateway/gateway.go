@@ -104,12 +104,12 @@ func (c *Config) fillDefaults() {
 
 // Gateway is a running gateway. It is safe for concurrent use.
 type Gateway struct {
-	cfg       Config
-	host      host.Host
-	began     host.Instant
-	listeners []host.Listener
-	workers   []*worker
-	inNode    bool // it is a courier or a forwarder
+	cfg     Config
+	host    host.Host
+	began   host.Instant
+	doors   atomic.Pointer[[]*door]
+	workers []*worker
+	inNode  bool // it is a courier or a forwarder
 
 	cluster  ownCluster
 	scripts  *script.Cache
@@ -164,7 +164,8 @@ func (g *Gateway) serve(l host.Listener, p *port) {
 	if l == nil {
 		return
 	}
-	g.listeners = append(g.listeners, l)
+	d := &door{Listener: l}
+	g.doors.Store(new(append(g.allDoors(), d)))
 	g.accepting.Add(1)
 	g.host.Go(func() {
 		defer g.accepting.Add(-1)
@@ -173,17 +174,20 @@ func (g *Gateway) serve(l host.Listener, p *port) {
 			if err != nil {
 				return
 			}
-			g.welcome(conn, p)
+			g.welcome(conn, p, d)
 		}
 	})
 }
 
-func (g *Gateway) welcome(conn host.Conn, p *port) {
+func (g *Gateway) welcome(conn host.Conn, p *port, d *door) {
 	c := g.clientFor(conn, p, g.accepted.Add(1))
 	g.seat(c, conn, func() {
 		c.attach(conn)
 		c.advanceTrail()
 	})
+	d.walking.Add(1)
+	c.worker.Do(func() { d.walking.Add(-1) })
+	d.passed.Add(1)
 }
 
 func (g *Gateway) clientFor(conn host.Conn, p *port, id uint64) *client {
@@ -247,7 +251,7 @@ func (g *Gateway) Stop() {
 }
 
 func (g *Gateway) stopListening() {
-	for _, l := range g.listeners {
+	for _, l := range g.allDoors() {
 		_ = l.Close()
 	}
 }

@@ -43,8 +43,6 @@ func (c *client) awaitsPoll(bytes int) bool {
 // startPoll ends a round.
 func (w *worker) startPoll() {
 	if done := w.pollster.Start(); done != nil {
-		for _, other := range w.workers {
-			other.AfterInput(done)
-		}
+		w.afterInput(done)
 	}
 }

@@ -73,6 +73,9 @@ type Signal interface {
 type Listener interface {
 	// Accept fails only once the listener is closed.
 	Accept() (Conn, error)
+	// Arrivals is at least how many connections Accept has yet to return, of those that need no handshake. The last one
+	// that it has returned counts until it is called again. Any thread may ask, and only a gateway's listeners must tell.
+	Arrivals() int
 	Close() error
 }
 

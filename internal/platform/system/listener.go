@@ -19,11 +19,13 @@ const (
 
 // Listener is a host.Listener on a TCP port.
 type Listener struct {
-	tcp     net.Listener
-	greeter *greeter // nil without TLS
-	ready   chan *conn
-	open    context.Context
-	stop    context.CancelFunc
+	tcp      net.Listener
+	greeter  *greeter  // nil without TLS
+	arrivals *arrivals // nil unless they are counted
+	given    bool      // Accept has returned one, which counts until its next call
+	ready    chan *conn
+	open     context.Context
+	stop     context.CancelFunc
 }
 
 var _ host.Listener = (*Listener)(nil)
@@ -50,7 +52,7 @@ func (p Port) listen(addr string, handshakes int, timeout time.Duration) (*Liste
 	if err != nil {
 		return nil, err
 	}
-	return p.serve(tcp, handshakes, timeout), nil
+	return p.serve(tcp, nil, handshakes, timeout), nil
 }
 
 // Bind opens a TCP port.
@@ -64,11 +66,17 @@ func Bind(addr string) (*net.TCPListener, error) {
 	return tcp.(*net.TCPListener), nil
 }
 
-// On is Listen for a TCP port that is open already.
-func (p Port) On(tcp net.Listener) *Listener { return p.serve(tcp, MaxStrangers(), handshakeTimeout) }
+// On is Listen for a TCP port that is open already. Without TLS, the listener counts its Arrivals.
+func (p Port) On(tcp net.Listener) *Listener {
+	var counted *arrivals
+	if plain, isTCP := tcp.(*net.TCPListener); isTCP && p.TLS == nil {
+		counted = newArrivals(plain)
+	}
+	return p.serve(tcp, counted, MaxStrangers(), handshakeTimeout)
+}
 
-func (p Port) serve(tcp net.Listener, handshakes int, timeout time.Duration) *Listener {
-	l := &Listener{tcp: tcp, ready: make(chan *conn)}
+func (p Port) serve(tcp net.Listener, counted *arrivals, handshakes int, timeout time.Duration) *Listener {
+	l := &Listener{tcp: tcp, arrivals: counted, ready: make(chan *conn)}
 	if p.TLS != nil {
 		l.greeter = newGreeter(tcp.(*net.TCPListener), p.TLS, timeout)
 	}
@@ -81,8 +89,12 @@ func (l *Listener) run(p Port, handshakes chan struct{}) {
 	var greeting sync.WaitGroup
 	defer l.stop()
 	defer greeting.Wait()
+	accept := l.tcp.Accept
+	if l.arrivals != nil {
+		accept = l.arrivals.accept
+	}
 	for {
-		tcp, err := l.tcp.Accept()
+		tcp, err := accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil {
@@ -118,22 +130,48 @@ func (l *Listener) deliver(c *conn) {
 // Accept implements host.Listener. Once closed it fails with net.ErrClosed.
 func (l *Listener) Accept() (host.Conn, error) {
 	rank.AssertNoneHeld()
+	l.forgetGiven()
 	select {
 	case c := <-l.ready:
+		if l.arrivals != nil {
+			l.given = true
+		}
 		return c, nil
 	case <-l.open.Done():
 		return nil, net.ErrClosed
 	}
 }
 
+func (l *Listener) forgetGiven() {
+	if l.given {
+		l.given = false
+		l.arrivals.taken.Add(-1)
+	}
+}
+
+// Arrivals implements host.Listener.
+func (l *Listener) Arrivals() int {
+	if l.arrivals == nil || l.open.Err() != nil {
+		return 0
+	}
+	return l.arrivals.count()
+}
+
 // Addr returns the address that is listened on.
 func (l *Listener) Addr() net.Addr { return l.tcp.Addr() }
 
 // Yield takes no more connections from the port. Unlike Close, it lets Accept return those that it has taken.
-func (l *Listener) Yield() { _ = l.tcp.Close() }
+func (l *Listener) Yield() { _ = l.closePort() }
 
 // Close implements host.Listener.
 func (l *Listener) Close() error {
 	l.stop()
+	return l.closePort()
+}
+
+func (l *Listener) closePort() error {
+	if l.arrivals != nil {
+		_ = l.arrivals.file.Close()
+	}
 	return l.tcp.Close()
 }

@@ -33,6 +33,8 @@ func receive(fd int, p []byte) (int, unix.Errno) { return withErrno(unix.Read(fd
 
 func send(fd int, p []byte) (int, unix.Errno) { return withErrno(unix.Write(fd, p)) }
 
+func backlog(int) int { return unix.SOMAXCONN }
+
 func unacknowledged(fd int) (bytes int, err error) {
 	return unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_NWRITE)
 }

@@ -142,6 +142,7 @@ func (p *Process) ResetConnections(chance float64) {
 }
 
 type listener struct {
+	given   int // 1 from when Accept returns until its next call
 	process *Process
 	port    string
 	backlog []*endpoint
@@ -175,14 +176,22 @@ func (p *Process) listener(port string) *listener {
 }
 
 func (l *listener) Accept() (host.Conn, error) {
+	l.given = 0
 	l.process.block()
 	l.process.await(&l.waiting, host.Never, func() bool { return l.closed || len(l.backlog) > 0 })
 	if l.closed {
 		return nil, net.ErrClosed
 	}
 	e := l.backlog[0]
-	l.backlog = l.backlog[1:]
+	l.backlog, l.given = l.backlog[1:], 1
 	return newConn(e), nil
+}
+
+func (l *listener) Arrivals() int {
+	if l.closed {
+		return 0
+	}
+	return len(l.backlog) + l.given
 }
 
 func (l *listener) Close() error {
