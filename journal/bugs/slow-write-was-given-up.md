@@ -17,7 +17,7 @@
 
 **Result.** In three runs of that burst beside 60 other writers, all 400 pops had their answer in 1.7 s, and nobody got `UNKNOWN`. Without the node's part, 5 or 6 of the other writes did. The starved gateway gave none in two runs of 30 s.
 
-**Tests.** Those of the gateway's `slowness_test.go`.
+**Tests.** Those of the gateway's `slowness_test.go`. The first form took an idle gateway for one that had stood still, which `databases` seed 5 showed.
 
 **Cost.** Over half of that burst is refused as `Overloaded`. A pop that is awaited past the timeout may outlast its client's.
 

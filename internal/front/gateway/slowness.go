@@ -82,7 +82,7 @@ type standstill struct {
 func (l *link) takePulse() {
 	if w := l.account.worker; l.flying > 0 {
 		w.standstill.pulseAt = cmp.Or(w.standstill.pulseAt, w.now.Add(w.period()))
-		l.task.RunBy(w.standstill.pulseAt)
+		w.turns.task.RunBy(w.standstill.pulseAt) // the link's own could run sooner, and forget it
 	}
 }
 

@@ -111,3 +111,14 @@ func TestABurstOfLargePopsIsRefusedBeforeItLeavesAWriteInDoubt(t *testing.T) {
 		t.Errorf("a write behind them got %s", reply)
 	}
 }
+
+func TestAGatewayThatIsOnlyIdleAnswersAtItsTimeout(t *testing.T) {
+	for timeout := time.Second; timeout <= 2*time.Second; timeout += 200 * ms {
+		t.Run(timeout.String(), func(t *testing.T) {
+			w := newWorld(t, gateway.Config{Timeout: timeout})
+			c := w.dial().says("INCR a", ":1")
+			w.Cut(w.front, w.active("a"))
+			w.takesAtMost(timeout+10*ms, func() { c.says("INCR a", "-UNKNOWN…") })
+		})
+	}
+}
