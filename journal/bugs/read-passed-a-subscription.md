@@ -44,9 +44,9 @@ The old poll also took one round for all of a worker's sockets, though a round t
 
 That proof does not cover a caller whose two connections go [straight to one node](read-passed-a-subscription-on-a-node.md).
 
-**Third fix.** An independent tester (a model) showed that a read passed a subscription which was pipelined behind a `SET`, since that was listed only once the `SET` was answered. It is now listed at once (`TestAReadFollowsASubscriptionThatIsBehindAnUnansweredCommand`). So the read also waits for a slow script that is ahead of the subscription, for up to the timeout. Another of its finds is open, with no attempt: a subscription on a connection that has yet to reach a worker.
+**Third fix.** An independent tester (a model) showed that a read passed a subscription which was pipelined behind a `SET`, since that was listed only once the `SET` was answered. It is now listed at once (`TestAReadFollowsASubscriptionThatIsBehindAnUnansweredCommand`). So the read also waits for a slow script that is ahead of the subscription, for up to the timeout. Its find of [a new connection](read-passed-a-new-connections-subscription.md) has a page of its own.
 
 **Fourth fix.** The same tester showed it behind a `GET`, which was waiting for its own poll: on v0.4.0, 9 of 1,315 results were never heard. A connection now lists all the subscriptions in its input whenever a command is held, up to one that may block or change the user. A read does not wait for a subscription that is itself waiting for that read. None of 880 was missed then (`TestAReadFollowsASubscriptionThatIsBehindARead`, `TestReadsDoNotWaitForEachOthersLaterSubscriptions`). It costs one search of the held input for the word `subscribe`, which was not measured.
-A subscription that arrives later, while its connection is waiting for a reply or its turn, is still listed only when that wait ends.
+One that arrives during the wait is listed too (`TestAReadFollowsASubscriptionThatArrivesWhileItsConnectionWaits`), unless the connection is in line for an overloaded worker, which reads it only at its turn.
 
 **Fifth fix.** `TestAReadOfAChannelsNameFollowsAnEarlierSubscription` failed when an unrelated change moved one of its short writes. A subscriber whose socket was full for a moment passed for one that had stopped reading. That now takes 250 ms with no progress, for which a read of its channel's name can wait.

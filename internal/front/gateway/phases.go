@@ -24,6 +24,9 @@ func (w *worker) noteHeard(h heard) {
 func (w *worker) actOnHeard() {
 	for _, h := range w.heard {
 		h.act(h.unread)
+		if h.stalled && h.account != nil && !h.out.blocked { // so a subscription may have come, and not been offered
+			h.extendRun()
+		}
 	}
 	w.heard = slices.Delete(w.heard, 0, len(w.heard))
 }

@@ -205,3 +205,11 @@ func TestAReadFollowsASubscriptionThatIsBehindARead(t *testing.T) {
 	w.inOneRound([]*conn{caller, sub, caller}, []string{"PING"}, []string{"GET " + far, "SUBSCRIBE a"}, []string{"GET a"})
 	caller.expect("+PONG", "_").says("PUBLISH a 42", ":1")
 }
+
+func TestAReadFollowsASubscriptionThatArrivesWhileItsConnectionWaits(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	caller, sub, far := w.dial(), w.dial(), w.keyApartFrom("a")
+	w.Slow(w.front, w.active(far), 100*ms, 0)
+	sub.blocks("SET "+far+" 1", "WAIT 0 0").blocks("SUBSCRIBE a")
+	caller.says("GET a", "_", "PUBLISH a 42", ":1")
+}
