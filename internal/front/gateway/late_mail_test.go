@@ -83,3 +83,18 @@ func TestANodePostsTheMessagesOfATransactionThatItLeftInDoubt(t *testing.T) {
 		}
 	})
 }
+
+func TestLateMessagesOfANodeDoNotPassThoseThatItForwarded(t *testing.T) {
+	w := newWorldAt(t, gateway.Config{Timeout: 10 * time.Second}, format.Oldest)
+	active, far := w.active("a"), w.keyApartFrom("a")
+	farActive := w.active(far)
+	sub, pub := w.dial().says("SUBSCRIBE a", "*[…"), w.dialer("a")()
+	pub.send("SET a 0", "SET "+far+" 0", "MULTI").expect("+OK", "+OK", "+OK") // a pipeline that has written is not redirected
+	w.allBut(active, func(m *simhost.Machine) { m.Process().Pause() })
+	pub.send("INCR "+far, "PUBLISH a first", "EXEC", "MULTI", "INCR a", "PUBLISH a second", "EXEC")
+	pub.expect("+QUEUED", "+QUEUED", "-UNKNOWN…", "+OK", "+QUEUED", "+QUEUED", "-UNKNOWN…")
+	w.Slow(farActive, active, 10*ms, 0)
+	w.Slow(active, farActive, 10*ms, 0)
+	w.allBut(active, func(m *simhost.Machine) { m.Process().Resume() })
+	sub.expect(message("a", "first"), message("a", "second"))
+}

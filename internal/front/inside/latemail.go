@@ -31,6 +31,7 @@ type LateMail struct {
 	task     *loop.Task
 	claim    allowance.Claim
 	order    pubsub.Order
+	inDoubt  pubsub.Doubts // the session's
 	writes   []doubtful
 }
 
@@ -56,6 +57,7 @@ func (l *LateMail) Keep(h *exec.HeldReply, reply []byte, inDoubt *pubsub.Doubts)
 	fits := l.claim.Try(l.claim.Bytes() + doubtfulBytes + len(mail))
 	if fits {
 		l.writes = append(l.writes, doubtful{h.Gate, bytes.Clone(mail), l.order.Doubt(), h.Since.Add(lateMailTime), inDoubt.Add(pubsub.Letter)})
+		l.inDoubt = *inDoubt
 		l.task.Post()
 	}
 }
@@ -81,7 +83,7 @@ func (l *LateMail) post(asOf host.Instant) {
 	undecided := map[record.PartitionID]bool{} // or a later write could be saved between two looks, and pass
 	l.writes = slices.DeleteFunc(l.writes, func(w doubtful) bool {
 		outcome := partition.Unknown
-		if !undecided[w.Partition()] {
+		if !undecided[w.Partition()] && !l.inDoubt.Bar(pubsub.Letter) { // an earlier one that was forwarded goes first
 			outcome = w.Poll(l.task, asOf).Outcome
 		}
 		switch {
