@@ -6,6 +6,8 @@
 package clockfile
 
 import (
+	"errors"
+
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/blockfile"
@@ -88,6 +90,11 @@ func (f *Files) Save(t Times) error {
 func (f *Files) write(t Times) error {
 	t.Serial = f.serial + 1
 	turn := t.Serial % uint64(len(Names))
+	if !f.made[turn] {
+		if err := f.removeForeign(Names[turn]); err != nil {
+			return err
+		}
+	}
 	w := blockfile.StampOf(format.Level4).Overwrite(f.disk, Names[turn], f.label)
 	defer w.Discard()
 	w.Value(t)
@@ -102,4 +109,15 @@ func (f *Files) write(t Times) error {
 		f.serial, f.made[turn] = t.Serial, true
 	}
 	return err
+}
+
+// removeForeign removes another file that has this name. A save would overwrite only its start, and the rest may hold values.
+func (f *Files) removeForeign(name string) error {
+	switch file, err := blockfile.Open(f.disk, name, f.label); {
+	case err == nil:
+		return file.Close()
+	case errors.Is(err, blockfile.ErrCorrupt):
+		return f.disk.Remove(name)
+	}
+	return nil
 }

@@ -1,9 +1,11 @@
 package clockfile
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/testing/simhost"
 )
@@ -37,5 +39,23 @@ func TestAPowerCutLosesNoSaveEvenOnAFullDisk(t *testing.T) {
 			t.Errorf("seed %d: another node believes the files", seed)
 		}
 		w.Close()
+	}
+}
+
+func TestNothingStaysOfAnotherFileThatHadTheClocksName(t *testing.T) {
+	w := simhost.NewWorld(1)
+	defer w.Close()
+	m, value := w.NewMachine("m"), []byte("card")
+	disk := m.Boot().Disk()
+	other, err := disk.Open(Names[0], host.Direct)
+	if err == nil {
+		_, err = other.WriteAt(append(host.AlignedBuffer(reservedBytes), bytes.Repeat(value, reservedBytes/len(value))...), 0)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	files, _ := Open(disk, owner)
+	if err := files.Save(Times{}); err != nil || bytes.Contains(m.Disk().Clone().Read(Names[0]), value) {
+		t.Errorf("the value stays, or the save failed: %v", err)
 	}
 }
