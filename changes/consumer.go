@@ -134,15 +134,15 @@ func (c *Consumer) Poll(ctx context.Context) ([]Event, error) {
 	events, later := c.queue[:0], []Event(nil)
 	held := map[int]bool{}
 	for _, e := range c.queue {
-		// A sink that drops a partition and dies before it has stored that would resume from a position that is no longer
-		// true. So the position is voided one Poll earlier. For a name, the cluster does that.
+		// A sink may die between acting on an event and storing its position. So if the old position would not do then,
+		// one that does comes a Poll earlier. For a name, the cluster sees to that.
 		switch s := c.streams[e.Partition]; {
 		case held[e.Partition]:
 			later = append(later, e)
 			continue
-		case c.group == nil && e.Kind != KindEnd && e.Resume.NeedsSnapshot && !s.delivered.NeedsSnapshot:
+		case c.group == nil && e.outdates(&s.delivered):
 			held[e.Partition], later = true, append(later, e)
-			e = s.bare(e.Resume)
+			e = s.bare(e.interim(s.delivered))
 		}
 		events = append(events, e)
 		c.noteDelivered(&events[len(events)-1])
@@ -151,6 +151,29 @@ func (c *Consumer) Poll(ctx context.Context) ([]Event, error) {
 		c.release()
 	}
 	return events, nil
+}
+
+// outdates reports whether a sink that has acted on the event could go wrong by resuming from the position before it.
+func (e *Event) outdates(before *Position) bool {
+	switch {
+	case e.Kind == KindEnd, before.NeedsSnapshot:
+		return false
+	case e.Resume.NeedsSnapshot, e.Resume.Seq < before.Seq:
+		return true
+	}
+	return e.Resume.Loss != before.Loss && !before.NeedsRollback()
+}
+
+// interim returns a position that holds whether or not the sink has acted on the event.
+func (e *Event) interim(pos Position) Position {
+	if e.Resume.NeedsSnapshot {
+		return e.Resume
+	}
+	if e.Resume.Seq < pos.Seq {
+		pos = e.Resume
+	}
+	pos.Loss = unknownLoss
+	return pos
 }
 
 func (c *Consumer) noteDelivered(e *Event) {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 )
@@ -58,9 +59,15 @@ type Position struct {
 	Known []Fork
 	// Base is the sequence of the snapshot that the sink began with, or 0. It cannot undo further than that.
 	Base uint64
-	// Loss names the last restore or forced recovery that the sink has been told of.
+	// Loss names the last restore or forced recovery that the sink has been told of, unless NeedsRollback.
 	Loss ID
 }
+
+// unknownLoss is the Loss of no cluster.
+const unknownLoss ID = math.MaxUint64
+
+// NeedsRollback reports whether resuming begins with a rollback, on any cluster, since nothing is known of what the sink holds after Seq.
+func (p Position) NeedsRollback() bool { return p.Loss == unknownLoss }
 
 // A Fork is an entry of a failover log: a branch, and the last change before it.
 type Fork struct {

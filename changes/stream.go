@@ -145,6 +145,8 @@ func (s *stream) opened(reply any, refused error) error {
 	history, branch, seq, saved := f.id("history"), f.id("branch"), f.Natural("seq"), f.Natural("saved")
 	if f.Value("loss") != nil {
 		s.loss = f.id("loss")
+	} else if s.loss == 0 && !s.fetched.NeedsRollback() { // an earlier release does not say
+		s.loss = s.fetched.Loss
 	}
 	epoch, continued := f.Natural("epoch"), f.Value("continued") != nil
 	s.cutShort = false
@@ -201,9 +203,10 @@ func (s *stream) opened(reply any, refused error) error {
 
 // missedLoss reports whether changes were lost since the position was stored, unknown to the sink. The node sees nothing
 // wrong with a position that survived. But positions are often stored after the sink has acted, so it may hold more.
+// A restore that is given up loses its changes too, and only the position shows that.
 func (s *stream) missedLoss() bool {
 	pos := s.fetched
-	return s.resumed && !pos.NeedsSnapshot && s.loss != 0 && s.loss != pos.Loss && (pos.Branch < s.loss || knownAt(s.log, pos.Branch) == nil)
+	return s.resumed && !pos.NeedsSnapshot && s.loss != pos.Loss && (pos.Branch < max(s.loss, pos.Loss) || knownAt(s.log, pos.Branch) == nil)
 }
 
 // resync opens the stream again with a snapshot.

@@ -227,16 +227,13 @@ func (f *follower) saveResets(ctx context.Context, events []changes.Event) (rese
 	defer f.mu.Unlock()
 	resets, changed := map[int]int{}, false
 	for i := range events {
-		e := &events[i]
-		switch {
-		case e.Resume.NeedsSnapshot:
+		switch e := &events[i]; {
+		case e.Resume.NeedsSnapshot, e.Resume.NeedsRollback():
 			resets[e.Partition] = i + 1
+			changed = f.file != nil && f.file.takeBack(e) || changed
 		case e.Kind == changes.KindRollback:
 			resets[e.Partition] = i
-		default:
-			continue
 		}
-		changed = f.file != nil && f.file.takeBack(e) || changed
 	}
 	for partition := range resets {
 		f.progress.forget(partition)

@@ -96,16 +96,17 @@ func parsePositions(raw []byte) (stored storedPositions, err error) {
 	return stored, err
 }
 
-// takeBack lowers a position that an event is about to make untrue, and reports whether it did.
-// After a rollback the old one would mostly be rolled back again, but a later restore can make it good.
+// takeBack adopts a position that needs a snapshot or a rollback, and reports whether that changed anything.
+// The reader may lag behind the event, so it never moves forwards.
 func (f *positionFile) takeBack(e *changes.Event) bool {
 	old, pos := f.positions[e.Partition], e.Resume
-	if old.NeedsSnapshot || !pos.NeedsSnapshot && old.Seq <= pos.Seq {
+	lags := !pos.NeedsSnapshot && old.Seq <= pos.Seq
+	if old.NeedsSnapshot || lags && old.NeedsRollback() {
 		return false
 	}
-	// The sink has yet to be told of the loss. The branch at 0 may be one that followed it, and so would say otherwise.
-	if pos.Loss = 0; pos.Seq == 0 {
-		pos.Branch, pos.Known = 0, nil
+	if lags {
+		old.Loss = pos.Loss
+		pos = old
 	}
 	f.positions[e.Partition] = pos
 	return true

@@ -165,3 +165,19 @@ func TestARunSavesNothingOnceALaterRunHasDroppedTheOwners(t *testing.T) {
 		t.Error("a run that sinks may ignore has saved its position")
 	}
 }
+
+func TestARunKilledOnARestoreIsRolledBackByTheOriginal(t *testing.T) {
+	original, opts := setUp(t)
+	restored, there := setUp(t)
+	opts.PositionFile = filepath.Join(t.TempDir(), "at")
+	there.PositionFile = opts.PositionFile
+	original.Write(0, changestest.Put("a", "1"))
+	original.Write(0, changestest.Put("b", "2"))
+	expect(t, opts, `p0 #1 put "a" "1"`, `p0 #2 put "b" "2"`)
+	restored.RestoreData(original)
+	restored.Rewind(0, 1)
+	restored.Write(0, changestest.Put("abandoned", "2"))
+	_ = Run(t.Context(), there, writerFunc(func([]byte) (int, error) { return 0, io.ErrShortWrite }))
+	expect(t, opts, `p0 #1 rollback rewound`, `p0 #2 put "b" "2"`)
+	expect(t, opts)
+}

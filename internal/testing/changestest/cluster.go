@@ -234,6 +234,18 @@ func (c *Cluster) Restore(original *Cluster) {
 	}
 }
 
+// RestoreData is Restore with a copy of the original's changes.
+func (c *Cluster) RestoreData(original *Cluster) {
+	c.Restore(original)
+	for i, p := range c.partitions {
+		var from partition
+		original.update(func() { from = *original.partitions[i] })
+		c.update(func() {
+			p.epoch, p.log, p.changes, p.loss = from.epoch, slices.Clone(from.log), slices.Clone(from.changes), from.loss
+		})
+	}
+}
+
 // ID returns the cluster's id.
 func (c *Cluster) ID() (id string) {
 	c.update(func() { id = c.id.String() })
