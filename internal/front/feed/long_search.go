@@ -13,7 +13,11 @@ import (
 // Recalling one record's strings can take longer than a consumer waits for a READ. So a batch gives it only searchTime. It
 // is then begun again as a job of its own, while READs are answered and the connection's other streams go on.
 
-const searchTime = time.Second
+const (
+	searchTime = time.Second
+	// keysPatience is how long a batch waits for a script to give up the keys. Every batch in line waits with it.
+	keysPatience = batchTime / 2
+)
 
 // longSearch is such a job. It may hold a record's worth of strings, so a node has one at a time.
 type longSearch struct {

@@ -104,7 +104,7 @@ func (r *reader) recall(f *feed, b *batch, e *partition.Extent) {
 		case room < 0 && b.starves(f, 2*w.bytes):
 			return
 		default:
-			made.Run, err = r.appendRewritten(made.Run, f, old, rest, &w, partition.Recall{Index: made.Last + 1, Disk: r.disk, Step: b.thread.Step, Stop: late})
+			made.Run, err = r.appendRewritten(made.Run, f, old, rest, &w, partition.Recall{Index: made.Last + 1, Disk: r.disk, Step: b.thread.Step, Stop: late, Patience: keysPatience})
 		}
 		if err != nil {
 			break

@@ -148,3 +148,5 @@ func (c *Copy) WhileRewound(f func()) {
 	defer c.unlock()
 	c.withKeysAt(c.log.Saved, func(*store.Store) { f() })
 }
+
+func (c *Copy) EnvForTest() *Env { return c.env }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"time"
 
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/log"
@@ -32,7 +33,7 @@ var ErrForgotten = errors.New("the string cannot be worked out from the history"
 // ErrFetching says that it may yet, once the copy has the older history that it is after.
 var ErrFetching = errors.New("the history is still being fetched")
 
-// ErrStopped says that the search was told to stop.
+// ErrStopped says that the search was told to stop, or needs keys that it had no patience for.
 var ErrStopped = errors.New("the search for the string was stopped")
 
 // Recall is a search for what some strings were. Each reading of the log serves them all, or a transaction of
@@ -48,6 +49,8 @@ type Recall struct {
 	Step func(bytes int)
 	// Stop, if it is not nil, is asked before each read.
 	Stop func() bool
+	// Patience, if it is not 0, bounds the wait for the keys in memory, which a script may have.
+	Patience time.Duration
 }
 
 func (q *Recall) stopped() bool { return q.Stop != nil && q.Stop() }
@@ -92,13 +95,18 @@ func (a *anchor) drop(key string) {
 type search struct {
 	*Stream
 	Recall
-	missing map[string]bool
+	missing  map[string]bool
+	until    host.Instant // when its Patience ends
+	keysBusy bool         // they were not to be had by then
 }
 
 // Recall returns the strings as they were just before a record. It blocks, and its answer counts only if the stream has not ended since.
 func (s *Stream) Recall(q *Recall) (map[string][]byte, error) {
 	fetching, found := s.copy.LacksHistory(), map[string][]byte{}
-	x := &search{s, *q, map[string]bool{}}
+	x := &search{Stream: s, Recall: *q, missing: map[string]bool{}, until: host.Never}
+	if q.Patience != 0 {
+		x.until = s.copy.env.Host.Now().Add(q.Patience)
+	}
 	for _, key := range q.Keys {
 		x.missing[key] = true
 	}
@@ -126,6 +134,8 @@ func (s *Stream) Recall(q *Recall) (map[string][]byte, error) {
 	switch {
 	case len(x.needed()) == 0:
 		return found, nil
+	case x.keysBusy:
+		return nil, ErrStopped
 	case fetching:
 		return nil, ErrFetching
 	}
@@ -147,7 +157,9 @@ func (x *search) needed() map[string]bool {
 func (x *search) present(a *anchor) error {
 	c := x.copy
 	ticket := &Ticket{copy: c}
-	ticket.lock()
+	if x.keysBusy = !ticket.lockBy(x.until); x.keysBusy {
+		return ErrForgotten
+	}
 	defer ticket.unlock(false)
 	if a.index = c.applied; x.check() != "" {
 		return ErrForgotten

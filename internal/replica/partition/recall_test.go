@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"testing"
+	"time"
 
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/admit"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/blockfile"
@@ -151,4 +153,31 @@ func TestAStringIsRecalledAfterAFlushAndAShorterOneOfItsName(t *testing.T) {
 	if err != nil || !bytes.Equal(values["seats"], was) {
 		t.Errorf("got %.9q and %v", values["seats"], err)
 	}
+}
+
+// unwoken is a host on which every wait for a signal runs out.
+type unwoken struct{ host.Host }
+
+func (h unwoken) NewSignal() host.Signal { return h }
+func (unwoken) Notify()                  {}
+
+func (h unwoken) Wait(timeout time.Duration) bool {
+	h.Sleep(timeout)
+	return false
+}
+
+func TestASearchDoesNotWaitLongForBusyKeys(t *testing.T) {
+	k, a, b, c, _ := start(t, 3)
+	q, env := seatMap(k, 0, a, b, c), a.EnvForTest()
+	q.Patience, env.Host = 10*time.Millisecond, unwoken{env.Host}
+	s, script, began := a.open(partition.StreamRequest{Origin: partition.FromNow}), a.Reserve(), k.now
+	if values, err := s.stream.Recall(q); err != nil || len(values["seats"]) != 20<<10 || k.now.Sub(began) > 2*q.Patience {
+		t.Errorf("got %d bytes and %v after %v", len(values["seats"]), err, k.now.Sub(began))
+	}
+	q.Keys = []string{"not in the log"}
+	_, err := s.stream.Recall(q)
+	want(t, "a search that needs the keys", err, partition.ErrStopped)
+	script.End()
+	_, err = s.stream.Recall(q)
+	want(t, "the same once they are free", err, partition.ErrForgotten)
 }

@@ -17,6 +17,7 @@ package partition
 // worker to worker in order would leave them idle for a wake-up each time.
 
 import (
+	"slices"
 	"time"
 
 	"example.com/baton/internal/platform/host"
@@ -152,7 +153,7 @@ type Ticket struct {
 func (c *Copy) Reserve() *Ticket {
 	t := &Ticket{copy: c}
 	if c.lock(); c.keysLent() || c.line != nil {
-		t.wait()
+		t.wait(host.Never)
 	} else {
 		c.reserve(t)
 	}
@@ -160,8 +161,8 @@ func (c *Copy) Reserve() *Ticket {
 	return t
 }
 
-// wait is called and returns with the copy locked.
-func (t *Ticket) wait() {
+// wait is called and returns with the copy locked. It leaves the line if its turn does not come in time.
+func (t *Ticket) wait(until host.Instant) (reserved bool) {
 	c, h := t.copy, t.copy.env.Host
 	if t.granted.Signal == nil {
 		t.granted.Signal = h.NewSignal()
@@ -170,11 +171,16 @@ func (t *Ticket) wait() {
 	l.threads = append(l.threads, t)
 	began := h.Now()
 	for !c.reservedFor(t) {
+		if h.Now() >= until {
+			l.threads = slices.DeleteFunc(l.threads, func(other *Ticket) bool { return other == t })
+			return false
+		}
 		c.sleep(t.granted, callPatience)
 		c.passOverAbsent(h.Now())
 	}
 	now := h.Now()
 	t.keepUntil = now.Add(min(now.Sub(began), longestTurn))
+	return true
 }
 
 // sleep lets go of the lock until a signal comes. Its callers must not defer the unlock, since a simulated crash ends a thread here.
@@ -196,12 +202,18 @@ func (t *Ticket) End() {
 }
 
 // lock locks the copy once its keys are not lent.
-func (t *Ticket) lock() {
+func (t *Ticket) lock() { t.lockBy(host.Never) }
+
+func (t *Ticket) lockBy(until host.Instant) (locked bool) {
 	c := t.copy
 	c.lock()
 	for c.redeem(t); c.keysLent(); c.redeem(t) {
-		t.wait()
+		if !t.wait(until) {
+			c.unlock()
+			return false
+		}
 	}
+	return true
 }
 
 // lockWhen is lock for a step that must also wait until ready, which may lend the keys, reports true. It gives up after Deadline.
