@@ -6,7 +6,7 @@
 
 **Cause.** By design, a gateway ran these commands, and `DEL`, `UNLINK`, `EXISTS` and `TOUCH`, as one request for each slot.
 
-**Fix.** The reads run as transactions across partitions. Two attempts at the writes were undone, and [the third](bare-writes-across-slots-tore.md) has its own page.
+**Fix.** The reads run as transactions across partitions. **The writes still tear:** three attempts were undone.
 The first, de699991, only made transactions of all six, and its tester (a model) found worse than the bug. The second, a1cc749f, gave each find a fix, and those stay:
 
 | With de699991 | Fix | With a1cc749f |
@@ -26,7 +26,7 @@ One of over 4 MiB whose look took that long now borrows its keys next, so writes
 **What stays.** Reads still tear past a transaction's limits, and late in a slow pipeline (`TestKnownIssueABareCommandInALongPipelineIsNotAtomic`). Without that exception, 4,000 pairs of `INCR` and `MGET` took 5,098 round trips where 200 are allowed, and go-redis sends such a pipeline again.
 To send a run of them as one transaction would not do either. Of 1,024 partitions, 64 hold only three `MSET`s of 20 keys. A client that sent them so got 390 a second, against 11,013 in parts.
 
-**Cost.** One run of `valkey-benchmark` each, with three nodes, 1,024 partitions, a gateway and the load on four cores of a busy machine.
+**Cost.** One run of `valkey-benchmark` each, with three nodes, 1,024 partitions, a gateway and the load on four cores of a busy machine. Only the reads still pay it.
 
 | Commands a second | 50838410 | a1cc749f |
 |---|--:|--:|
@@ -55,3 +55,21 @@ A second independent tester (a model) then broke modest loads:
 | 20 go-redis clients each send one pipeline of 100 × (`BLPOP`, `INCR`, that `DEL`) | 0.47 s, counters at 100 | Timed out and sent again: counters at 265 to 267, and jobs lost |
 
 The last had a second cause, which is fixed: a blocking command restarted its pipeline's time, so that never went back to parts (`TestABlockingPopDoesNotRestartAPipelinesTimeForAtomicReads`).
+`TestKnownIssueABareWriteIsNotAtomic` shows the open bug. Any attempt must pass `TestBareWritesOfTheSameKeysDoNotWaitForEachOther`.
+
+## The third attempt
+
+bf05de4d had the writes wait for their turn at the gateway, where they cannot be in doubt. One that had waited 225 ms ran in parts, as did one of over 4 MiB or on a slow partition. Identical deletes shared one run.
+It passed all the loads above, and 0 of 500 pairs of `MSET`s were mixed. `MSET` of three random keys was 3.5 to 5 times slower, and of six hot keys 29 times. A third independent tester (a model) then found:
+
+| Load | Before | With bf05de4d |
+|---|---|---|
+| go-redis on its defaults sends `DEL event:N events:list events:count` 1,000 times a second, with some unrelated `GET`s | A median of 2 ms, no error | A median of 24 s; 14,412 of 30,000 calls timed out in the pool |
+| 360 connections `MSET` the same three keys, and all nodes pause three times for 1.3 s | No error | 136 `UNKNOWN`, 55 `UNAVAILABLE` |
+| A client sends 20 `MSET`s and closes | All ran | 15 of 20 such pipelines lost their tails |
+
+In the first, the queue stands in the client's pool, so the gateway sees no long wait. Hot keys still tore, too. That is worse than the bug, so it was undone.
+One part stays: a slow read of over 4 MiB that meets a loan borrows its keys next (`TestALargeReadThatMeetsALoanBorrowsItsKeysNext`).
+
+All three failed for one reason: transactions on one key take two syncs each, one after another, where plain writes share theirs.
+**Left to try** is a home that runs all the transactions which wait for the same keys under one loan. That needs a return which holds several, and so a new format.

@@ -40,7 +40,6 @@ type account struct {
 	queues       []queue          // by partition; nil until a node has given the map
 	allCrossings window
 	heavyMail    window
-	bareWrites   bareWrites
 
 	probedAt, doubtedAt, doubtsSince host.Instant
 }
@@ -201,7 +200,6 @@ func (a *account) makeQueues(partitions int) {
 	for p := range a.queues {
 		a.queues[p] = queue{account: a, partition: p, link: nowhere}
 	}
-	a.prepareForBareWrites()
 }
 
 // actives is a reply of CLUSTER FOLLOW, or one of its pushes.

@@ -45,9 +45,6 @@ type client struct {
 	poll       *poll // that its reads wait for, or nil
 	polledTo   int64 // the offset in its input up to which they need no other
 
-	bare    *bareWrite // that its next command is, or nil
-	bareRun bareRun
-
 	touched bool
 	// stalled says that a whole command may be waiting in the input. backlogSince is since when that has been so.
 	stalled      bool
@@ -208,9 +205,7 @@ func (c *client) process() {
 		c.tail.endsBatch = true
 	}
 	if !c.Socket.Unread() {
-		if c.backlogSince = 0; c.Socket.Buffered() == 0 {
-			c.endBareRun()
-		}
+		c.backlogSince = 0
 		c.arrears.runDry(c.worker.now)
 	} else if wasStalled {
 		c.task.Post() // the socket does not tell again of input that came meanwhile
@@ -413,7 +408,6 @@ func (c *client) close() {
 	c.gone = true
 	c.abandon(host.Never)
 	c.leaveLine()
-	c.leaveBareWrites()
 	c.pop.end()
 	c.multi.reset(c.worker)
 	c.endSubscriptions()

@@ -92,8 +92,7 @@ func TestSomeCommandsSpanSlots(t *testing.T) {
 }
 
 func TestAWriteThatRanInPartIsUnknown(t *testing.T) {
-	t.Parallel()
-	w := newWorldAt(t, gateway.Config{}, format.Level3) // at which each slot has a request
+	w := newWorld(t, gateway.Config{})
 	other := w.keyApartFrom("a")
 	w.Cut(w.front, w.active("a"))
 	w.dial().says("MSET a 1 "+other+" 1", "-UNKNOWN The write may have been saved in only some…").

@@ -157,7 +157,7 @@ func TestALargeReadThatMeetsALoanBorrowsItsKeysNext(t *testing.T) {
 	w.takesAtMost(look*5/2, func() {
 		w.c.send(read)
 		w.pass(look / 2)
-		w.dial().send("MSET a 1 " + w.beside("n") + " 1")
+		w.dial().send("MULTI", "MSET a 1 "+w.beside("n")+" 1", "EXEC")
 		w.pass(look)
 		w.dial().send("INCR " + w.beside("n"))
 		if reply := w.c.next(); len(reply.Parts) != 3 {

@@ -49,9 +49,8 @@ func (s *span) has(partition int) bool { return slices.Contains(s.partitions, pa
 type crossing struct {
 	span
 	account   *account
-	request   *request   // nil once that has been given up on, or is over
-	inDoubt   bool       // it has been given up on, and may still run
-	bare      *bareWrite // that it is, or nil
+	request   *request // nil once that has been given up on, or is over
+	inDoubt   bool     // it has been given up on, and may still run
 	rehomed   bool
 	takenBack bool // or that has been tried
 	crowded   bool // it began in an overload
@@ -59,12 +58,6 @@ type crossing struct {
 }
 
 func (x *crossing) over() bool { return !x.inDoubt && (x.request == nil || x.request.done) }
-
-// holdsBack reports whether a command may tell others of a bare write. Programs do that in one pipeline, whatever the
-// partitions, and it would come two syncs early.
-func (x *crossing) holdsBack(st *step) bool {
-	return x.bare != nil && !x.inDoubt && (st.spec.Write || st.spec.Name == "exec")
-}
 
 // mayCross reports whether the rule of one slot is lifted for the client, given the format level.
 func (c *client) mayCross() bool {
@@ -143,7 +136,7 @@ func (c *client) orderAroundCrossings(st *step) verdict {
 	case !crosses && st.spec.Blocks(): // which has a timeout of its own in which to wait for one in doubt
 		return c.awaitCrossings(func(x *crossing) bool { return !x.inDoubt && c.reaches(st, &x.span) })
 	case !crosses:
-		return c.awaitCrossings(func(x *crossing) bool { return c.reaches(st, &x.span) || x.holdsBack(st) })
+		return c.awaitCrossings(func(x *crossing) bool { return c.reaches(st, &x.span) })
 	}
 	s, why := c.spanOf(st)
 	if why != "" || len(s.slots) == 0 {
@@ -243,7 +236,7 @@ func (c *client) cross(r *request, s span) {
 	for _, slot := range s.slots {
 		w.heat.add(slot, 1)
 	}
-	r.crossing = &crossing{span: s, account: c.account, request: r, bare: c.bare}
+	r.crossing = &crossing{span: s, account: c.account, request: r}
 	if r.verb == once.Read && r.mayPublish {
 		r.verb, r.onlyReads = once.Write, true
 	}

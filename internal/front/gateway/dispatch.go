@@ -70,7 +70,6 @@ func (c *client) dispatch(args [][]byte, text []byte) (started bool) {
 	} else {
 		c.reject(args, why)
 	}
-	c.leaveBareWrites()
 	c.held.ended, c.verdict, c.behind = min(c.held.ended, c.worker.now), starts, behind{}
 	if c.compiled = false; len(c.out.Buf) > start {
 		c.keepInOrder(start)
@@ -86,11 +85,7 @@ func (c *client) judge(st *step) verdict {
 		c.leaveLine()
 		return waits
 	}
-	v := c.orderAroundCrossings(st)
-	if v == starts {
-		v = c.awaitChance(st)
-	}
-	if v != starts {
+	if v := c.orderAroundCrossings(st); v != starts {
 		c.leaveLine()
 		return v
 	}
@@ -189,8 +184,6 @@ func (c *client) route(st *step) {
 		handlers[spec.Name](c, new(*st)) // a copy, or every command's step would be on the heap
 	case spec.Scope == command.Session:
 		c.out.Error(errNodesOnly)
-	case c.bare.is(redundant):
-		c.out.Int(0)
 	case c.crosses(st):
 		c.forwardAcross(st)
 	case st.spreads():

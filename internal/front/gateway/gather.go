@@ -43,13 +43,10 @@ type part struct {
 }
 
 func (c *client) newGather(writes bool, width int, m merger) *gather {
-	return c.gatherFor(c.worker.newRequest(verbOf(writes)), c.call.Args, width, m)
-}
-
-func (c *client) gatherFor(whole *request, args [][]byte, width int, m merger) *gather {
-	whole.gather = &gather{merger: m, client: c, whole: whole, width: width, renewedAt: c.worker.now}
-	whole.gather.noteCommand(args)
-	return whole.gather
+	g := &gather{merger: m, client: c, whole: c.worker.newRequest(verbOf(writes)), width: width, renewedAt: c.worker.now}
+	g.whole.gather = g
+	g.noteCommand(c.call.Args)
+	return g
 }
 
 func (g *gather) addPart(q *queue, args [][]byte) *request {
@@ -62,13 +59,8 @@ func (g *gather) addPart(q *queue, args [][]byte) *request {
 }
 
 func (g *gather) start() {
-	g.client.await(g.whole)
-	g.launch()
-}
-
-// launch is start for a whole that its client already awaits.
-func (g *gather) launch() {
 	c := g.client
+	c.await(g.whole)
 	c.gathers, g.firstDue = c.gathers+1, g.whole.due
 	if g.begin(); g.begun < len(g.parts) {
 		c.waitFor(g.whole)

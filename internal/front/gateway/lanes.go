@@ -27,7 +27,6 @@ type lanes struct {
 	taken         int // by those
 	window        window
 	strainedUntil host.Instant // of that
-	news          hail
 
 	// These are a lane's own.
 	listed bool   // it is among the idle

@@ -197,12 +197,10 @@ func TestAGatewaysSlowLogHasTheCommandsThatItsClientsWaitedFor(t *testing.T) {
 	slowly("MULTI", "SET k secret", "INCR {k}n", "EXEC")
 	root.shows("SLOWLOG GET 1", `"EXEC".*"SET".*"k".*"INCR".*"{k}n"`, "!secret", "!more bytes")
 	slowly("MSET k 1 other 2")
-	root.shows("SLOWLOG GET 1", `"MSET".*"k".*"other"`)
-	slowly("DEL k" + strings.Repeat(" other", 1<<14)) // too many for a transaction
-	root.shows("SLOWLOG GET 1", `"DEL".*"k".*16384 more arguments`)
+	root.shows("SLOWLOG GET 1", `"MSET".*"k".*3 more arguments`)
 	slowly("MSETNX k 1 other 2")
 	root.shows("SLOWLOG GET 1", `"MSETNX".*"k".*"other"`)
-	app.says("SLOWLOG LEN", ":5", "SLOWLOG GET", "-NOPERM…", "SLOWLOG RESET", "-NOPERM…")
+	app.says("SLOWLOG LEN", ":4", "SLOWLOG GET", "-NOPERM…", "SLOWLOG RESET", "-NOPERM…")
 	root.says("SLOWLOG GET -2", "-ERR count…", "SLOWLOG RESET", "+OK", "SLOWLOG LEN", ":0")
 }
 

@@ -105,9 +105,7 @@ func (a *account) addCrossing(r *request, slot int) {
 	}
 	lane := home.takeLane(name)
 	r.kind = kindOf(slot, r.writes())
-	if b := r.crossing.bare; b != nil {
-		b.load(r)
-	} else if !stuck && (lane.head == nil || !lane.head.slow) {
+	if !stuck && (lane.head == nil || !lane.head.slow) {
 		home.loadCrossing(r)
 	}
 	lane.setNumber(r, 0)
@@ -134,11 +132,7 @@ func (r *request) lastCall() host.Instant {
 	if r.crossing.crowded { // when that takes longer too, as do the returns of one that has just committed
 		kept *= 4
 	}
-	last := due.Add(-min(kept, due.Sub(r.queuedAt)/2))
-	if b := r.crossing.bare; b != nil {
-		return min(last, b.spreadAt)
-	}
-	return last
+	return due.Add(-min(kept, due.Sub(r.queuedAt)/2))
 }
 
 // mindCrossings is a lane's look at those that have waited.
@@ -150,19 +144,12 @@ func (q *queue) mindCrossings() {
 		if next = r.after; r.crossing == nil {
 			continue
 		}
-		bare := r.crossing.bare
-		if bare != nil {
-			bare.outwaitOutage(r)
-		}
 		if r.window != nil && a.now.Sub(r.queuedAt) >= probeTime {
 			home.checkLenders(r)
 		}
 		switch lastCall := r.lastCall(); {
 		case a.now < lastCall:
 			q.wakeBy(min(a.now.Add(probeTime), lastCall))
-		case r.number == 0 && bare != nil && a.now >= bare.spreadAt && r.args > 0:
-			q.remove(r)
-			r.client.spreadAfterAll(r)
 		case r.number == 0:
 			q.remove(r)
 			r.client.fail(r, home.refusalOfLateCrossing(r.crossing))
@@ -186,12 +173,9 @@ func (a *account) noteCrossed(r *request) {
 	}
 }
 
-// leaveAll takes a crossing out of what it shares with those of all homes. It accepts nil.
+// leaveAll takes a crossing out of the window of all. It accepts nil.
 func (x *crossing) leaveAll() {
-	if x == nil {
-		return
-	}
-	if x.bare.setBorrows(false); x.weight > 0 {
+	if x != nil && x.weight > 0 {
 		x.account.lighten(&x.account.allCrossings, x.weight)
 		x.weight = 0
 	}

@@ -155,9 +155,7 @@ func (c *client) answer(r *request, reply []byte) {
 	if r == c.head && r.next == nil && c.isLoneOutage(r.spec, reply, 0) {
 		reply = append([]byte("-"+command.LoneOutage), reply[1:]...)
 	}
-	if c.logReply(r.step, reply); r.crossing != nil {
-		r.crossing.bare.answerTwins(reply)
-	}
+	c.logReply(r.step, reply)
 	w := c.worker
 	took := w.now.Sub(r.due) + w.cfg.Timeout
 	c.noteWork(took)

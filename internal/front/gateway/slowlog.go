@@ -33,11 +33,7 @@ const (
 	causeHeld, causeQueue, causeNode   = "held", "queue", "node"
 )
 
-func (q *queue) noteSetback(cause string) {
-	if q.setback = (setback{cause, q.account.now}); cause == causeLoan || cause == causeSlowCommand || cause == causeDiskFull {
-		q.noteService()
-	}
-}
+func (q *queue) noteSetback(cause string) { q.setback = setback{cause, q.account.now} }
 
 // why blames the longest part of a request's time.
 func (p *passage) why(took time.Duration, now host.Instant) command.Why {

@@ -14,29 +14,26 @@ const (
 	errReplyTooLong  = "ERR the reply would be larger than 64 MiB"
 )
 
-// A command such as MGET or DEL is a crossing like any other, if it can be. Otherwise it is spread: it runs as one request
+// A read such as MGET is a crossing like any other, if it can be. Otherwise it is spread: it runs as one request
 // for each slot. That is so at format level 3, in a node that forwards, beside a node of v0.4.0, whose transactions make
 // values travel and take no turns, and past these limits or that on partitions.
 //
-// A write must also get its chance in time (bare.go). Its bytes are saved twice, and after the first it cannot be taken back.
-const maxAtomicKeys, maxAtomicBytes, maxAtomicWriteBytes = 16 << 10, 16 << 20, 4 << 20
+// A write such as DEL is always spread. As crossings, those of the same keys would take two syncs each, one at a time.
+const maxAtomicKeys, maxAtomicBytes = 16 << 10, 16 << 20
 
 // spreads reports whether a command's keys are in several slots, and it treats each by itself.
 func (st *step) spreads() bool { return st.badKeys == command.ErrTextCrossSlot && st.spec.Stride() > 0 }
 
 // mustSpread reports whether such a command cannot be a crossing.
 func (c *client) mustSpread(st *step) bool {
-	switch words, stride := len(st.args)-1, st.spec.Stride(); {
-	case words > maxAtomicKeys*stride, words%stride != 0, c.account.hasOldNode(),
-		st.spec.Write && (len(st.text) > maxAtomicWriteBytes || c.hasNoTimeToCross()),
-		!st.spec.Write && (len(st.text) > maxAtomicBytes || c.hasCrossedForLong()):
+	if st.spec.Write || len(st.args)-1 > maxAtomicKeys || len(st.text) > maxAtomicBytes || c.hasCrossedForLong() || c.account.hasOldNode() {
 		return true
 	}
 	_, why := c.spanOf(st)
 	return why != ""
 }
 
-// hasCrossedForLong reports that a pipeline has had such a read, and has no time for more. Crossings that share a
+// hasCrossedForLong reports that a pipeline has had such a crossing, and has no time for more. Crossings that share a
 // partition run one at a time, and some clients give a whole pipeline one timeout and then send it again (order.go).
 // The last to start may yet take the gateway's whole timeout.
 func (c *client) hasCrossedForLong() bool {
@@ -45,7 +42,7 @@ func (c *client) hasCrossedForLong() bool {
 
 // noteBareCrossing is given each command that starts as a crossing.
 func (c *client) noteBareCrossing(st *step) {
-	if st.spreads() && !st.spec.Write && c.Socket.Buffered() > len(st.text) {
+	if st.spreads() && c.Socket.Buffered() > len(st.text) {
 		c.hot.crossed = c.pipelineSince()
 	}
 }
@@ -95,32 +92,14 @@ func (c *client) spread(st *step) {
 	if !st.spec.Write && c.reads == 0 && !c.sparesTrail() && c.paysForRead(false) {
 		g.whole.verb, g.whole.onlyReads = once.Write, true
 	}
-	if st.spec.Write {
-		c.noteSpreadWrite()
-	}
-	g.addPieces(pieces, len(st.text))
-	g.start()
-}
-
-// spreadAfterAll is given a bare write that has left its lane, and of which no sending will ever run.
-func (c *client) spreadAfterAll(r *request) {
-	args, _, _ := once.CutCommand(r.arguments())
-	pieces := command.Split(r.spec, args, resp.Slot)
-	r.crossing.request, r.crossing = nil, nil
-	g := c.gatherFor(r, args, maxPending, &joiner{Pieces: pieces, replies: make([][]byte, len(pieces.Commands))})
-	g.addPieces(pieces, len(r.buf))
-	g.launch()
-}
-
-func (g *gather) addPieces(pieces command.Pieces, textBytes int) {
-	c := g.client
 	for _, args := range pieces.Commands {
 		slot := resp.Slot(args[1])
 		r := g.addPart(c.account.queueFor(slot), args)
-		r.kind = kindOf(slot, g.whole.writes())
+		r.kind = kindOf(slot, st.spec.Write)
 		r.weight = c.worker.weigh(r.kind, len(r.buf))
 	}
-	g.textBytes = textBytes
+	g.textBytes = len(st.text)
+	g.start()
 }
 
 // fits reports whether a command is sure to be within a tagged request's limits.

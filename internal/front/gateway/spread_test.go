@@ -53,6 +53,17 @@ func TestABlockingPopDoesNotRestartAPipelinesTimeForAtomicReads(t *testing.T) {
 	w.c.says("LLEN jobs", ":0")
 }
 
+func TestKnownIssueABareWriteIsNotAtomic(t *testing.T) {
+	w := newLoanWorld(t)
+	w.c.says("MSET a 0 "+w.far+" 0", "+OK")
+	w.Slow(w.front, w.lender, 200*ms, 0)
+	writer := w.dial().send("MSET a 1 " + w.far + " 1")
+	w.pass(50 * ms)
+	parts := w.c.send(inMulti("INCR {a}reads", "MGET a "+w.far)...).lastOf(4).Parts[1].Parts
+	writer.expect("+OK")
+	known.Issue(t, parts[0].Text != parts[1].Text, "a transaction saw %v", parts)
+}
+
 func TestKnownIssueABareCommandInALongPipelineIsNotAtomic(t *testing.T) {
 	w := newLoanWorld(t)
 	const count = 3000

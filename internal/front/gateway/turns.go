@@ -36,7 +36,6 @@ type turns struct {
 	roundLeft int
 	waiting   int // clients in any of its lines
 	tickets   uint64
-	rush      rush
 
 	// The turn that is under way, if client is not nil.
 	client *client
@@ -94,7 +93,7 @@ func (c *client) startsBy(q *queue, win *window) host.Instant {
 func (c *client) destination(st *step) (q *queue, win *window, weight int) {
 	spec, slot, bytes, writes := st.spec, st.slot, len(st.text), st.spec.Write
 	switch {
-	case c.account.queues == nil, c.bare.is(cleared), c.bare.is(redundant):
+	case c.account.queues == nil:
 		return nil, nil, requestBytes + bytes
 	case c.multi.Open() && spec.Name == "exec":
 		r := c.multi.request

@@ -144,10 +144,6 @@ func (w *worker) lighten(win *window, weight int) {
 
 // noteAnswer learns from a request that is about to be unloaded.
 func (w *worker) noteAnswer(r *request, replyBytes int) {
-	if r.queue != nil {
-		r.queue.noteService()
-		r.queue.notePace(r)
-	}
 	if x := r.crossing; x != nil && x.weight > 0 {
 		x.account.noteCrossed(r)
 	}

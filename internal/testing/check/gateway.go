@@ -105,7 +105,7 @@ func (k *checker) noteDoubts(c *call, partitions []int) {
 	if !c.Relayed {
 		return
 	}
-	crosses := c.Crosses || spansSlots(c)
+	crosses := c.Crosses || readsAcrossSlots(c)
 	doubts := slices.DeleteFunc(k.gateways.doubts[c.conn], func(d doubt) bool {
 		shared := slices.Contains(partitions, d.partition)
 		c.FollowsDoubt = c.FollowsDoubt || shared && (d.crosses || crosses)

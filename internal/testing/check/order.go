@@ -16,7 +16,7 @@ func (k *checker) checkOrder(p *partition) {
 		next := at.seq
 		switch change := p.marks[c.Mark]; {
 		case change != nil && change.Seq > 0:
-			ok = change.Seq > at.seq || at.call.Serial == c.Serial // whose parts here may share a transaction
+			ok = change.Seq > at.seq || c.Crosses && at.call.Serial == c.Serial // whose parts here share a transaction
 			next = change.Seq + int64(max(len(p.transaction(change.Seq))-1, 0))
 		case !writes && c.Fate == answered && k.afterLoss(c) && (at.call == nil || k.afterLoss(at.call)):
 			if guides[tag] == nil {

@@ -16,15 +16,14 @@ func spansSlots(c *call) bool {
 	return c.Relayed && single[name] != "" && (len(c.args()) > 2 || single[name] != name)
 }
 
-// mustBeAtomic excuses only a write that may have waited for an eighth of its gateway's timeout.
-func (k *checker) mustBeAtomic(c *call) bool {
-	patience := float64(k.gateways.timeouts[c.Node]/8) * (1 - k.ClockDrift)
-	return c.Atomic && (c.args()[0] == "MGET" || c.args()[0] == "EXISTS" || c.Answered() && float64(c.Got-c.Sent) < patience)
+// readsAcrossSlots reports whether a call is a bare read, which may be a crossing even where it need not be.
+func readsAcrossSlots(c *call) bool {
+	return spansSlots(c) && (c.args()[0] == "MGET" || c.args()[0] == "EXISTS")
 }
 
 // markedParts is called once for each such call.
 func (k *checker) markedParts(c *call) []*call {
-	if c.Crosses = k.mustBeAtomic(c); c.Crosses {
+	if c.Crosses = c.Atomic; c.Crosses {
 		k.crossings.all[c.Serial] = &crossing{}
 	}
 	parts := k.takeApart(c)

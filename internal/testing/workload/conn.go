@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/baton/internal/platform/host"
@@ -111,13 +112,15 @@ func (c *conn) send(requests ...request) {
 	}
 }
 
-// bareKinds has the commands that a gateway may run in parts, if their pipeline has had another of their kind.
-var bareKinds = map[string]string{"MGET": "read", "EXISTS": "read", "TOUCH": "read", "MSET": "write", "DEL": "write", "UNLINK": "write"}
+// isBareRead reports whether a call is a read that a gateway may run in parts, unless it is its pipeline's first.
+func isBareRead(call *check.Event) bool {
+	return slices.Contains([]string{"MGET", "EXISTS", "TOUCH"}, call.Commands[0][0])
+}
 
 // receive returns a call for each request sent. Idle says that the caller has let the replies wait.
 func (c *conn) receive(idle bool) []check.Event {
 	calls, selects := c.pending, c.selects
-	mayBeAtomic, had := c.w.config.Crossings && !c.w.config.OlderGateways, map[string]bool{}
+	nextIsAtomic := c.w.config.Crossings && !c.w.config.OlderGateways
 	c.pending, c.selects = nil, nil
 	for i := range calls {
 		call := &calls[i]
@@ -132,8 +135,8 @@ func (c *conn) receive(idle bool) []check.Event {
 		}
 		if call.Kind == check.KindCall {
 			call.Got, call.Idle = c.w.record.Now(), idle
-			if kind := bareKinds[call.Commands[0][0]]; kind != "" {
-				call.Atomic, had[kind] = mayBeAtomic && !had[kind], true
+			if isBareRead(call) {
+				call.Atomic, nextIsAtomic = nextIsAtomic, false
 			}
 			if c.w.config.Shared && call.Commands[0][0] == "CHANGES.READ" {
 				check.Condense(call.Reply, c.w.owns)

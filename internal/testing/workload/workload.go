@@ -61,7 +61,7 @@ type Config struct {
 	// Sweeps adds clients that list, count and flush the keys amid such transactions, and give them short lifetimes.
 	// It needs a cluster that has no other keys, not even those of Messages.
 	Sweeps bool
-	// OlderGateways says that some may be of v0.4.0, which runs a bare command across slots in parts.
+	// OlderGateways says that some may be of v0.4.0, which runs a bare read across slots in parts.
 	OlderGateways bool
 	// Messages adds publishers and subscribers, on the nodes and at each gateway.
 	Messages bool
