@@ -60,6 +60,9 @@ type attempt struct {
 	toldUs  int64        // the home's latest TIME, once it has
 	due     host.Instant // when to give its loans back, if it has any and still lacks others
 
+	// lacksRoom says that it was dropped for want of memory. The answers still to come add to what the next one needs.
+	lacksRoom bool
+
 	// looks says that it takes no loans (reads.go).
 	looks         bool
 	confirmations []borrowing    // once they have been asked for
@@ -109,7 +112,7 @@ func (t *transaction) open() (done bool) {
 	if j := &t.req.Job; j.Failure != "" || len(t.lenders) == 0 || j.MissesScript(t.Env.Commands) {
 		return t.decide(&decision{transaction: t})
 	}
-	if !t.Working.Ask(t.needs) {
+	if !t.borrowed.Ask(t.needs) {
 		return !t.waits(t.Request.Now.Add(exec.RecheckTime)) && t.answer(once.Retry, []byte(errNoMemory))
 	}
 	var obstacle ledger.Obstacle
@@ -178,8 +181,9 @@ func (t *transaction) borrow() (done bool) {
 	} else if err != nil {
 		return t.decide(&decision{transaction: t, veto: &grant{ruling: refused, text: []byte(err.Error())}})
 	}
-	if a.bytes > exec.SmallBytes && !t.Working.Try(a.bytes) {
-		t.needs = a.bytes
+	if a.bytes > exec.SmallBytes && !t.borrowed.Try(a.bytes) {
+		t.needs, a.lacksRoom = max(t.needs, a.bytes), true
+		t.borrowed.Release()
 		return t.tryAgain(nil)
 	}
 	if late == nil {
@@ -272,6 +276,9 @@ func (t *transaction) send(b *borrowing, message []byte) {
 		if a.bytes += len(b.text) + len(b.changes) + len(b.values); a.ended {
 			t.office.giveBack(a, b)
 		}
+		if a.lacksRoom {
+			t.needs = max(t.needs, min(a.bytes, maxReadBytes))
+		}
 		if a.awaited--; !a.ended || a.awaited == 0 {
 			task.Post()
 		}
@@ -291,6 +298,10 @@ func (o *Office) giveBack(a *attempt, b *borrowing) {
 
 // endAttempt gives the loans back, unless the attempt may have committed.
 func (t *transaction) endAttempt(mayHaveCommitted bool) {
+	if !mayHaveCommitted { // the next attempt's lenders may need the memory of this one's reply
+		t.DropWork()
+		t.clearOutput()
+	}
 	a := t.attempt
 	if t.dropStakes(); a == nil {
 		return

@@ -5,6 +5,7 @@ import (
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/replica/ledger"
@@ -32,7 +33,8 @@ type runner struct {
 	report *loop.Task
 	delay
 
-	copy *partition.Copy
+	copy     *partition.Copy
+	borrowed allowance.Claim // for what lenders have sent to a home
 
 	// These are of its last job.
 	verdict partition.Verdict
@@ -49,6 +51,7 @@ func (o *Office) newRunner() (r *runner) {
 		r = &runner{office: o, peer: command.NewClient(0, "", "", 0, auth.All)}
 		r.Init(o.env, o.worker, r, r.peer)
 		r.place.Waker, r.place.Owner, r.Crosses = r.Task, r, true
+		r.borrowed = o.env.Allowance.Claim(allowance.Borrowed, r.Task)
 	}
 	r.began, r.delay = r.Host.Now(), delay{}
 	r.Client, r.Call.Client = r.peer, r.peer
@@ -85,6 +88,7 @@ func (r *runner) retire() {
 	r.Worker.Tally().Publish()
 	r.Task.StopTimer()
 	r.DropWork()
+	r.borrowed.Release()
 	r.clearOutput()
 	if r.copy = nil; len(r.office.idle) < maxIdleRunners {
 		r.office.idle = append(r.office.idle, r)
@@ -130,6 +134,9 @@ func (r *runner) Retry(j *exec.Job) (done bool) {
 	}
 	if k, isReturn := j.Part.(*taking); isReturn && r.verdict.LentAt != 0 {
 		k.hurry()
+	}
+	if r.verdict.Outcome == partition.Wait { // perhaps for a loan, whose home may need that memory
+		r.EndWork()
 	}
 	return r.verdict.Outcome != partition.Wait || r.goesBack(j) || !r.Park(min(r.verdict.Until, r.due), partition.Deadline) || r.Request.Now >= r.due
 }

@@ -39,10 +39,11 @@ type world struct {
 	level    format.Level // at which its cluster begins
 	alone    bool         // its nodes join nobody
 
-	historyBudget int64         // of the nodes that start from now on
-	dawdle        time.Duration // for which a node's next random number takes
-	dawdleEach    time.Duration // and every one
-	threadDelay   time.Duration // before each new thread of a node's begins
+	historyBudget  int64         // of the nodes that start from now on
+	allowanceBytes int64         // likewise
+	dawdle         time.Duration // for which a node's next random number takes
+	dawdleEach     time.Duration // and every one
+	threadDelay    time.Duration // before each new thread of a node's begins
 }
 
 func newWorld(t *testing.T, config gateway.Config) *world {
@@ -105,6 +106,7 @@ func (w *world) start(i int) {
 		Join:    []string{fmt.Sprint("n", (i+1)%3, ":8000"), fmt.Sprint("n", (i+2)%3, ":8000")},
 		Version: "test", Users: w.config.Users, Log: slog.New(slog.DiscardHandler), Arena: arena, Workers: 1, MaxConnections: 100,
 		MemoryLimit: 1 << 30, JournalBytes: 16 << 20, HistoryBudget: w.historyBudget, FailureTimeout: node.DefaultFailureTimeout, RebuildAfter: time.Hour,
+		AllowanceBytes: w.allowanceBytes,
 	}
 	if w.nodes[i] = nil; w.alone {
 		config.Join = nil

@@ -31,6 +31,7 @@ type Use uint8
 // The uses.
 const (
 	Requests Use = iota // and transactions that are being queued
+	Borrowed            // by the homes of transactions, which wait for their lenders' Replies
 	Replies             // and the commands and scripts that make them
 	Batches             // of streams
 	// Standing is for what a connection may keep for ever, such as watches. Nobody can wait for that, so only Try for it.
@@ -40,8 +41,8 @@ const (
 	uses
 )
 
-// sixteenths divides the allowance among each use's small and large claims. Standing and Recalled come on top.
-var sixteenths = [uses][2]int64{Requests: {1, 3}, Replies: {2, 6}, Batches: {1, 3}, Standing: {2, 2}, Recalled: {1, 0}}
+// sixteenths divides the allowance among each use's small and large claims. Borrowed, Standing and Recalled come on top.
+var sixteenths = [uses][2]int64{Requests: {1, 3}, Borrowed: {2, 2}, Replies: {2, 6}, Batches: {1, 3}, Standing: {2, 2}, Recalled: {1, 0}}
 
 // Allowance is safe for concurrent use.
 type Allowance struct {
