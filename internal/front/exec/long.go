@@ -29,7 +29,7 @@ import (
 // overdueTime is how long a command competes for a partition's keys before it is owed a turn.
 const overdueTime = time.Millisecond
 
-// offer is a thread, and the keys of a copy.
+// offer is a thread, and perhaps the keys of a copy.
 type offer struct {
 	copy   *partition.Copy
 	ticket *partition.Ticket
@@ -77,22 +77,39 @@ func (x *Executor) askForThread(c *partition.Copy, forScript bool) {
 	}
 	x.AwaitsThread = true
 	x.Env.Scheduler.GoInLane(scheduler.Command, c, func(thread *scheduler.Job) {
-		o, answered := &offer{copy: c}, x.Host.NewSignal()
-		thread.Wait(func() {
-			o.ticket = x.reserve(c, forScript)
-			x.Worker.Do(func() {
-				x.AwaitsThread, x.offer = false, o
-				x.owner.Run()
-				x.offer = nil
-				o.ticket.End()
-				answered.Notify()
-			})
-			answered.Wait(host.Forever)
-		})
-		if o.work != nil {
-			o.work(thread)
-		}
+		o := &offer{copy: c}
+		thread.Wait(func() { o.ticket = x.reserve(c, forScript) })
+		x.makeOffer(thread, o)
 	})
+}
+
+// OnThread is Schedule for a step that needs no keys, and may be dropped while it waits for its thread. The step must
+// return false, and call this again unless the executor has become busy.
+func (x *Executor) OnThread(work func(*scheduler.Job, *resp.Writer) (then func())) {
+	if x.offer != nil {
+		x.Schedule(x.offer.accept, work)
+	} else if !x.AwaitsThread {
+		x.AwaitsThread = true
+		x.Env.Scheduler.Go(scheduler.Command, func(thread *scheduler.Job) { x.makeOffer(thread, new(offer)) })
+	}
+}
+
+func (x *Executor) makeOffer(thread *scheduler.Job, o *offer) {
+	answered := x.Host.NewSignal()
+	thread.Wait(func() {
+		x.Worker.Do(func() {
+			x.AwaitsThread, x.offer = false, o
+			x.owner.Run()
+			if x.offer = nil; o.ticket != nil {
+				o.ticket.End()
+			}
+			answered.Notify()
+		})
+		answered.Wait(host.Forever)
+	})
+	if o.work != nil {
+		o.work(thread)
+	}
 }
 
 // InClass returns a way to start work in a class of the scheduler's.

@@ -216,12 +216,15 @@ func TestNoMessagePassesOneThatANodeHasForwardedAndIsInDoubt(t *testing.T) {
 	w := newWorld(t, gateway.Config{})
 	w.ShortIO = 0
 	elsewhere := w.keyApartFrom("a")
+	near, far := w.active("a"), w.active(elsewhere)
 	sub, other, pub := w.dial().says("SUBSCRIBE a", "*[…"), w.dialer(elsewhere)(), w.dialer("a")()
 	pub.says("INCR a", ":1", "INCR "+elsewhere, ":1")
 	other.stallWrites(ms)
 	pub.send("INCR a", incrAndPublish(elsewhere, "a", "doubtful"), "PUBLISH a early", incrAndPublish("a", "a", "early"))
-	other.stallWrites(6 * time.Second) // its node refuses it after 4 s, which starts the timeout
+	w.pass(history.LongestPause - 50*ms)
+	w.CutOneWay(far, near) // so it is saved, but its answer does not come
 	pub.expect(":2", "-UNKNOWN…", behindDoubt, behindDoubt)
+	w.HealAll()
 	sub.expect(message("a", "doubtful"))
 	w.pass(time.Second)
 	pub.says("PUBLISH a later", ":1")

@@ -200,7 +200,7 @@ func (q *queue) endRecall() {
 	if q.head == nil || c.forRoom {
 		return
 	}
-	if q.opening { // that request waits for nothing, and all writes wait for it
+	if q.opening && q.head.verb != once.Open { // all writes wait for that request, and it needs no keys
 		defer q.sendAhead(func(r *request) bool { return r.verb == once.Open })
 	}
 	if c.forLoan {

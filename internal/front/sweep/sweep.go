@@ -43,6 +43,7 @@ type Sweep struct {
 	confinedTo int      // a partition, or EveryPartition
 	tenures    *tenures
 	Began      host.Instant
+	MayGoBack  bool         // it has one partition, and its owner may drop it whenever the executor is not busy
 	since      host.Instant // it also covers the partitions whose active may have changed after this
 	everywhere bool         // or all, since nothing is known of the client's map
 
@@ -247,6 +248,15 @@ func (w *Sweep) Resume() (done bool) {
 // offload has another thread take steps, until one has to wait.
 func (w *Sweep) offload() (done bool) {
 	x := w.x
+	if w.MayGoBack {
+		x.OnThread(func(thread *scheduler.Job, _ *resp.Writer) func() {
+			if v := w.stepOn(thread); v.Outcome != partition.Wait {
+				w.Failure = v
+			}
+			return w.leaveThread()
+		})
+		return false
+	}
 	x.Offload(x.Host.Go, func(*resp.Writer) func() {
 		defer w.forwarder.end(w.service)
 		for w.goesOn() {
@@ -260,13 +270,20 @@ func (w *Sweep) offload() (done bool) {
 			}
 			w.Failure = v
 		}
-		if !w.more && x.Lacks == 0 {
-			w.Finish(&w.reply)
-		}
-		return func() { x.Op.Since = 0 }
+		return w.leaveThread()
 	})
 	return false
 }
+
+func (w *Sweep) leaveThread() (then func()) {
+	if !w.more && w.x.Lacks == 0 {
+		w.Finish(&w.reply)
+	}
+	return func() { w.x.Op.Since = 0 }
+}
+
+// HasRun reports whether the sweep has taken all its steps, and at most waits for what it has seen to be saved.
+func (w *Sweep) HasRun() bool { return !w.more }
 
 // stepOn takes steps here for as long as their verdict is Go.
 func (w *Sweep) stepOn(thread *scheduler.Job) (v partition.Verdict) {

@@ -1,13 +1,94 @@
 package tagged
 
+// A gateway's track carries many clients' requests, and a write that is still on it at its timeout is in doubt. So a request
+// that has not run and waits is handed back, whatever it waits for. Its gateway can then send others first, or refuse it.
+// The kind of wait only decides how soon. A step must therefore wait by returning false, and not on another thread.
+
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/store"
 )
+
+// holdUp is what is known of the running request's wait.
+type holdUp struct {
+	since     host.Instant // or 0
+	lentAt    host.Instant // as in its last verdict
+	notBefore host.Instant // it stays until then, since another sending would be no better off
+}
+
+// handsBack is called when the request has not ended, and reports whether it has ended it that way.
+func (tr *track) handsBack() bool {
+	if due := tr.handBackTime(); tr.Request.Now < due {
+		tr.Task.RunBy(due)
+		return false
+	}
+	// While its partition changes roles nothing could pass it, and its gateway must not take that for an overload.
+	if tr.copy.Admission(&tr.Request).Outcome != partition.Go {
+		tr.Task.RunBy(tr.Request.Now.Add(once.StaleHoldUpTime))
+		return false
+	}
+	forMemory := tr.Working.Waiting()
+	if forMemory {
+		tr.keepPlace()
+	}
+	switch {
+	case tr.Op.LoanWait.Waiting():
+		tr.handBackForLoan()
+	case tr.expiring:
+		tr.handBack(once.Expiring)
+		tr.handedBackFor = once.Busy // those behind it have got no further
+	case forMemory, tr.AwaitsThread && tr.Op.Slow, tr.holdUp.lentAt != 0:
+		tr.handBack(once.Busy)
+	default: // it may be an outage, and this is the answer after which a gateway gives writes their whole timeout
+		tr.handBack(once.OnLoan)
+	}
+	tr.ContinueWith(nil)
+	return tr.Resume()
+}
+
+// handBackTime notes that the request has not ended, and returns when to hand it back. The track keeps its place in line
+// for a thread or for memory.
+func (tr *track) handBackTime() (due host.Instant) {
+	h := &tr.holdUp
+	if tr.Busy || !tr.ofGateway() {
+		*h = holdUp{}
+		return host.Never
+	}
+	h.since = cmp.Or(h.since, tr.Request.Now)
+	switch forThread := tr.AwaitsThread && tr.Op.Slow; {
+	case tr.Working.Waiting():
+		due = max(tr.arrived.Add(once.StaleHoldUpTime), h.since.Add(once.LoanHoldUpTime))
+	case forThread && len(tr.queue) == 0:
+		due = tr.arrived.Add(once.StaleTime)
+	case forThread:
+		due = tr.queue[0].arrived.Add(once.HoldUpTime)
+	case tr.Op.LoanWait.Waiting(): // even with none behind it, since its gateway may be holding those back
+		due = tr.arrived.Add(once.LoanHoldUpTime)
+	case h.lentAt != 0:
+		due = max(tr.arrived.Add(once.StaleHoldUpTime), h.lentAt.Add(once.StaleTime))
+	default:
+		due = max(tr.arrived.Add(once.StaleTime), h.since.Add(once.StaleHoldUpTime))
+	}
+	return max(due.Add(time.Duration(tr.opBytes+tr.requestBytes)*resendTimePerByte), h.notBefore)
+}
+
+// handBack refuses the request and those behind it. They get the same reason, since their client may have given it up.
+func (tr *track) handBack(why string) {
+	tr.handBackQueue(why)
+	tr.RefuseTag(why)
+}
+
+func (tr *track) handBackQueue(why string) {
+	tr.handedBack, tr.handedBackFor = len(tr.queue), why
+	tr.callQueuedInquiries()
+}
 
 // handBackForLoan also lists the requests behind it that would wait too. Its gateway would otherwise learn of them one by
 // one, and a crowd on a lent key would keep the partition's other keys from everybody.

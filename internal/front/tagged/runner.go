@@ -26,6 +26,7 @@ type runner struct {
 	unlogged bool // it is a Peek that has left its number unused
 	expiring bool // it has logged expiries that must come before it, and its gateway can be told so
 	running  bool
+	holdUp   holdUp
 	steps    []exec.Step // room for its job's
 	queue    []taggedRequest
 	// handedBack counts the requests that were queued behind a job that has been handed back, and go with it.

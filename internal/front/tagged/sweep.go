@@ -3,20 +3,26 @@ package tagged
 import (
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/once"
-	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/front/sweep"
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
 )
 
 // checkMapFirst has a link's FLUSHALL wait for that. Its gateway goes on to the databases that the nodes have told it of.
 func (tr *track) checkMapFirst(args [][]byte) (done bool) {
-	current := false
+	checked, current, task, worker := false, false, tr.Task, tr.Worker
 	args = exec.OwnArgs(args)
-	tr.Offload(tr.Host.Go, func(*resp.Writer) func() {
-		current = tr.link.sweeps.CatchUpWithMap()
-		return nil
+	tr.Host.Go(func() {
+		caughtUp := tr.link.sweeps.CatchUpWithMap()
+		worker.Do(func() {
+			checked, current = true, caughtUp
+			task.Post()
+		})
 	})
 	tr.ContinueWith(func() bool {
+		if !checked {
+			return false
+		}
 		if tr.Op.MapChecked = true; current {
 			return tr.perform(args)
 		}
@@ -29,9 +35,13 @@ func (tr *track) checkMapFirst(args [][]byte) (done bool) {
 func (tr *track) sweep(st exec.Step) (done bool) {
 	tr.Call.Args = st.Args
 	if w := tr.link.sweeps.Start(&tr.Executor, st.Spec, int(tr.copy.ID())); w != nil {
+		w.MayGoBack = true
 		tr.ContinueWith(func() bool {
 			if !w.Resume() {
-				return w.Parked.Outcome == partition.Wait && tr.handsSweepBack(w)
+				if !tr.Busy {
+					tr.holdUp.lentAt, tr.holdUp.notBefore = w.Parked.LentAt, tr.staysUntil(w)
+				}
+				return false
 			}
 			if w.Failure.Outcome == partition.Go {
 				w.Answer()
@@ -44,11 +54,13 @@ func (tr *track) sweep(st exec.Step) (done bool) {
 	return true
 }
 
-// handsSweepBack is handsBack for a sweep. One that is sent again waits for newer loans, so it stays for those that are young.
-func (tr *track) handsSweepBack(w *sweep.Sweep) bool {
-	if staleAt := w.LoanSince.Add(once.StaleTime); tr.Op.LoanWait.Waiting() && tr.Request.Now < staleAt {
-		tr.Task.RunBy(staleAt)
-		return false
+// staysUntil is the earliest time to hand a sweep back. One that is sent again waits for newer loans, and newer writes.
+func (tr *track) staysUntil(w *sweep.Sweep) host.Instant {
+	switch {
+	case w.HasRun():
+		return host.Never
+	case tr.Op.LoanWait.Waiting():
+		return w.LoanSince.Add(once.StaleTime)
 	}
-	return tr.handsBack(w.Parked)
+	return 0
 }

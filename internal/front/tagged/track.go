@@ -44,6 +44,7 @@ type track struct {
 	wake        *loop.Task   // for whatever else that may wait for
 	wakeBy      host.Instant // its timer is no later, unless this is 0
 	answeredAt  host.Instant // when a gate last opened
+	places      *places      // nil until a request has been handed back for memory
 	report      *report      // nil until it has run a long script
 
 	firstSlot     int
@@ -81,6 +82,9 @@ func (tr *track) submit(h *once.Header, args [][]byte) {
 		tr.proceed()
 	} else {
 		tr.await(exec.OwnArgs(args))
+		if tr.Task.RunBy(tr.handBackTime()); tr.Working.Waiting() {
+			tr.Task.Post() // a place may have been kept for it
+		}
 	}
 	if !tr.running && tr.Working.Bytes() > 0 { // a large reply counts there until the session has counted it
 		tr.Task.Post()
@@ -96,6 +100,7 @@ func (tr *track) hasRoom() bool {
 func (tr *track) begin(h *once.Header, arrived host.Instant) {
 	tr.header, tr.Status, tr.running, tr.unlogged, tr.goesBack = *h, once.Done, true, false, false
 	tr.sentAs, tr.header.Verb, tr.arrived, tr.expiring = h.Verb, h.Plain(), arrived, false
+	tr.holdUp = holdUp{}
 	tr.Op.Since, tr.Out.Proto = arrived, h.Proto // so the waits of a queue do not add up
 	tr.Client = tr.link.clientIn(partmap.DatabaseOfSlot(tr.firstSlot))
 	tr.Call.Client = tr.Client
@@ -108,7 +113,10 @@ func (tr *track) await(args [][]byte) {
 
 // proceed takes the running operation as far as it goes, and queues its answer if it ends.
 func (tr *track) proceed() (ended bool) {
-	if !tr.Resume() {
+	if ended = tr.Resume(); !ended && tr.resumePlace() {
+		ended = tr.Resume()
+	}
+	if !ended && !tr.handsBack() {
 		return false
 	}
 	if tr.unlogged && tr.Status == once.Done {
@@ -148,65 +156,12 @@ func (tr *track) turnAway(v partition.Verdict) (done bool) {
 		tr.RefuseTag(once.DiskFull)
 		return true
 	}
-	if v.Outcome == partition.Wait && tr.handsBack(v) {
-		return true
-	}
+	tr.holdUp.lentAt = v.LentAt
 	if v = tr.AwaitDatabase(tr.copy.ID(), v); v.Outcome == partition.Wait && tr.Park(v.Until, partition.Deadline) {
 		return false
 	}
 	tr.RefuseTag(tr.Env.RefusalFor(v).Wording(tr.firstSlot))
 	return true
-}
-
-// handsBack is given a verdict of Wait, and reports whether it has handed the request back.
-func (tr *track) handsBack(v partition.Verdict) bool {
-	if !tr.holdsOthersUp(v) {
-		return false
-	}
-	switch {
-	case tr.Op.LoanWait.Waiting():
-		tr.handBackForLoan()
-	case tr.expiring:
-		tr.handBack(once.Expiring)
-		tr.handedBackFor = once.Busy // those behind it have got no further
-	default:
-		tr.handBack(once.Busy)
-	}
-	return true
-}
-
-// handBack refuses the request and those behind it. They get the same reason, since their client may have given it up.
-func (tr *track) handBack(why string) {
-	tr.handBackQueue(why)
-	tr.RefuseTag(why)
-}
-
-func (tr *track) handBackQueue(why string) {
-	tr.handedBack, tr.handedBackFor = len(tr.queue), why
-	tr.callQueuedInquiries()
-}
-
-// holdsOthersUp reports whether a job that waits for a thread, a loan or a long command should be handed back, so that its
-// client can send others first, or refuse it with no doubt. The track keeps its place in line for the thread.
-func (tr *track) holdsOthersUp(v partition.Verdict) bool {
-	var due host.Instant
-	switch forThread := tr.AwaitsThread && tr.Op.Slow; {
-	case !tr.ofGateway():
-		return false
-	case forThread && len(tr.queue) == 0:
-		due = tr.arrived.Add(once.StaleTime)
-	case forThread:
-		due = tr.queue[0].arrived.Add(once.HoldUpTime)
-	case tr.Op.LoanWait.Waiting(): // even with none behind it, since its gateway may be holding those back
-		due = tr.arrived.Add(once.LoanHoldUpTime)
-	case v.LentAt != 0:
-		due = max(tr.arrived.Add(once.StaleHoldUpTime), v.LentAt.Add(once.StaleTime))
-	default:
-		return false
-	}
-	due = due.Add(time.Duration(tr.opBytes+tr.requestBytes) * resendTimePerByte)
-	tr.Task.RunBy(due)
-	return tr.Request.Now >= due
 }
 
 // ofGateway reports whether requests may be handed back. Any other client would only send the same again.
@@ -276,8 +231,8 @@ func (tr *track) perform(args [][]byte) (done bool) {
 func (tr *track) attempt(j *exec.Job) (done bool) {
 	v := tr.Attempt(j, tr.copy)
 	tr.expiring = tr.expiring || j.AwaitsExpiries() && tr.hearsOfProgress()
-	if (tr.Busy || tr.awaitsItself(j, v)) && j.HasScript() {
-		v.LentAt = 0 // so that it is not handed back
+	if tr.holdUp.notBefore = 0; (tr.Busy || tr.awaitsItself(j, v)) && j.HasScript() {
+		tr.holdUp.notBefore = host.Never
 		tr.reportRunning()
 	}
 	return v.Outcome == partition.Go || tr.turnAway(v)

@@ -125,8 +125,11 @@ func (a *Allowance) Lane(user string, w Waker) Claim {
 	return Claim{pools: a.lanes[user], waker: w}
 }
 
+// IsLarge reports which of its use's two pools a claim of that size is in.
+func IsLarge(bytes int) bool { return bytes > largeBytes }
+
 func (c *Claim) poolFor(bytes int64) *pool {
-	if bytes > largeBytes {
+	if IsLarge(int(bytes)) {
 		return &c.pools[1]
 	}
 	return &c.pools[0]
@@ -197,6 +200,19 @@ func (c *Claim) Settle(bytes int) {
 func (c *Claim) Release() {
 	c.asked = false
 	c.Settle(0)
+}
+
+// TakeOver releases the claim, and gives it the memory and the place in line of another of the same use.
+func (c *Claim) TakeOver(from *Claim) {
+	c.Release()
+	if from.wanted != 0 {
+		p := from.poolFor(from.wanted)
+		p.mu.Lock()
+		defer p.unlockAndWake()
+		p.line[slices.Index(p.line, from)] = c
+	}
+	c.bytes, c.wanted, c.asked = from.bytes, from.wanted, from.asked
+	from.bytes, from.wanted, from.asked = 0, 0, false
 }
 
 func (c *Claim) settle(bytes int64) {
