@@ -37,3 +37,23 @@ func TestManyDoubtsInAGapGetAVerdict(t *testing.T) {
 		t.Errorf("a ticket that nobody holds got:\n%v", report)
 	}
 }
+
+// Forty writes in doubt land after a snapshot. Each also fits the gap before it, where an answered write would hide it.
+func TestDoubtsThatLandAfterAGapGetAVerdict(t *testing.T) {
+	event := func(kind string, detail any) any { return []any{int64(0), kind, branch1, int64(1), detail} }
+	put := []any{int64(0), "put", "k", "string", "v", int64(0), int64(0), int64(1)}
+	events := []check.Event{
+		with(callAt("x", 500, "SET k v", "OK"), func(e *check.Event) { e.Conn = 41 }),
+		callAt("y", 900, "CHANGES.OPEN 0 SNAPSHOT", opened(1, 1, []any{branch1, int64(0)})),
+		callAt("y", 920, "CHANGES.READ", []any{event("snapshot-begin", nil), event("snapshot", []any{put}), event("snapshot-end", nil)}),
+	}
+	for i := range int64(40) {
+		mark := fmt.Sprintf("<%d>", i)
+		doubt := callAt("x", 100+i, "SET k "+mark, check.Error{Text: "UNKNOWN outcome"})
+		doubt.Conn, doubt.Mark = int(i)+1, mark
+		events = append(events, doubt, callAt("y", 940+20*i, "CHANGES.READ", changes(branch1, i+2, "put", "k", mark, 0, i+2)))
+	}
+	if report := check.Check(written(0, events...), check.Options{}); !report.OK() {
+		t.Error(report)
+	}
+}

@@ -69,6 +69,7 @@ type operation struct {
 	previous  int   // that of its previous one, answered or not
 	onlyReads bool  // and starts no watch
 	twin      bool  // it repeats the previous one (doubts.go)
+	streamed  bool  // it is in doubt, and is kept for its step of the guide (gaps.go)
 	guarded   bool  // it is an EXEC that needs its WATCH to hold
 	loose     bool  // it is excused from its connection's order
 	latest    int64 // when it had surely taken effect, or forever
@@ -158,6 +159,7 @@ func (m groupModel) search(calls []*call) *search[groupState, *operation] {
 		if op.latest = cmp.Or(m.shown[c], forever); !op.inDoubt {
 			conn.answered, op.latest = op.number, c.got
 		}
+		op.streamed = m.rationed && m.shown[c] != 0 && m.streams(c.Mark)
 		if conn.last != nil {
 			op.previous, op.twin = conn.last.number, op.repeats(conn.last)
 		}
@@ -286,7 +288,7 @@ func (m groupModel) step(s groupState, op *operation) (states []groupState) {
 		switch {
 		case next.first != nil && next.first.got < op.sent:
 			// A consumer had the step before the call was sent, so the call comes after it.
-		case next.gap && !late && m.entered(s) && (!costs || s.spent < m.ration):
+		case next.gap && !late && !op.streamed && m.entered(s) && (!costs || s.spent < m.ration):
 			for _, expired := range m.expiries(s, op) {
 				if costs {
 					expired.spent++
