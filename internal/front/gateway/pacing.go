@@ -22,6 +22,8 @@ const (
 	mostCrossings = maxLanes / 2
 	// probeTime is how long one goes unanswered before its partitions are probed.
 	probeTime = 100 * time.Millisecond
+	// savesToTakeBack covers one that has just committed: its record, its returns, and the answers to the attempt.
+	savesToTakeBack = 5
 )
 
 // takeBackTime is how much of the timeout is kept for taking one back.
@@ -110,8 +112,10 @@ func (a *account) addCrossing(r *request, slot int) {
 	}
 	lane.setNumber(r, 0)
 	lane.add(r)
-	lane.wakeBy(min(a.now.Add(probeTime), r.lastCall()))
+	lane.wakeBy(min(a.nextLook(), r.lastCall()))
 }
+
+func (w *worker) nextLook() host.Instant { return w.now.Add(min(probeTime, w.period())) }
 
 // loadCrossing counts one against its home's window, and against that of all unless the home is out.
 func (q *queue) loadCrossing(r *request) {
@@ -123,7 +127,7 @@ func (q *queue) loadCrossing(r *request) {
 	}
 }
 
-// lastCall is when a crossing that writes is taken back. One that began late gets at least half of its time.
+// lastCall is when a crossing that writes is refused, if it can be. One that began late gets at least half of its time.
 func (r *request) lastCall() host.Instant {
 	if r.crossing == nil || r.client == nil || !r.writes() {
 		return host.Never
@@ -133,6 +137,23 @@ func (r *request) lastCall() host.Instant {
 		kept *= 4
 	}
 	return due.Add(-min(kept, due.Sub(r.queuedAt)/2))
+}
+
+// takeBackAt is when one that writes is taken back, and sent no more.
+func (r *request) takeBackAt() host.Instant {
+	lastCall := r.lastCall()
+	if lastCall == host.Never {
+		return lastCall
+	}
+	if r.crossing.takenBack {
+		return 0
+	}
+	a, due := r.crossing.account, r.client.dueOf(r)
+	var save time.Duration
+	for _, p := range r.crossing.partitions {
+		save = max(save, a.queues[p].saveTime())
+	}
+	return min(lastCall, due.Add(-min(savesToTakeBack*save, a.cfg.Timeout/2)))
 }
 
 // mindCrossings is a lane's look at those that have waited.
@@ -147,9 +168,13 @@ func (q *queue) mindCrossings() {
 		if r.window != nil && a.now.Sub(r.queuedAt) >= probeTime {
 			home.checkLenders(r)
 		}
-		switch lastCall := r.lastCall(); {
-		case a.now < lastCall:
-			q.wakeBy(min(a.now.Add(probeTime), lastCall))
+		switch takeBackAt, lastCall := r.takeBackAt(), r.lastCall(); {
+		case a.now < takeBackAt:
+			a.timeSavesFor(r)
+			q.wakeBy(min(a.nextLook(), takeBackAt))
+		case r.number == 0 && a.now < lastCall: // one that was never sent may yet be, if saves get quicker
+			a.timeSavesFor(r)
+			q.wakeBy(min(a.nextLook(), lastCall))
 		case r.number == 0:
 			q.remove(r)
 			r.client.fail(r, home.refusalOfLateCrossing(r.crossing))

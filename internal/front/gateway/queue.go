@@ -84,6 +84,7 @@ type queue struct {
 	recall     recall
 	running    running
 	setback    setback
+	saves      saves
 	answeredAt host.Instant
 	pause      time.Duration // the last, or 0 if there has been an answer since
 	// strainedUntil is a timeout after its requests were last found too slow (recall.go).
@@ -193,8 +194,8 @@ func (q *queue) send(dueBy host.Instant) (next host.Instant) {
 			q.share(r)
 			continue
 		}
-		if r.number == 0 && q.account.now >= r.lastCall() { // so the lane's task refuses it
-			q.wakeBy(q.account.now)
+		if r.number == 0 && q.account.now >= r.takeBackAt() { // so the lane's task refuses it
+			q.wakeBy(min(q.account.nextLook(), r.lastCall()))
 			break
 		}
 		if r.stamped() && r.sentAs == 0 && !q.postmark(r) {
@@ -357,6 +358,7 @@ func (q *queue) pauseFor(d time.Duration) {
 // finish ends the head, which has been answered.
 func (q *queue) finish(r *request, a *once.Answer) {
 	reply := a.Bytes
+	q.noteSave(r)
 	if q.upset && r.due != 0 {
 		q.account.excuse(q.account.now.Sub(r.due) + q.account.cfg.Timeout)
 		q.upset = false

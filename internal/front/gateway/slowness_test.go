@@ -112,12 +112,15 @@ func TestABurstOfLargePopsIsRefusedBeforeItLeavesAWriteInDoubt(t *testing.T) {
 	}
 }
 
+// Its last link fails shortly before the timeout, and it then has nothing to do but wait for dials.
 func TestAGatewayThatIsOnlyIdleAnswersAtItsTimeout(t *testing.T) {
-	for timeout := time.Second; timeout <= 2*time.Second; timeout += 200 * ms {
+	for timeout := 800 * ms; timeout <= 1600*ms; timeout += 100 * ms {
 		t.Run(timeout.String(), func(t *testing.T) {
 			w := newWorld(t, gateway.Config{Timeout: timeout})
 			c := w.dial().says("INCR a", ":1")
-			w.Cut(w.front, w.active("a"))
+			for _, m := range w.machines {
+				w.Cut(w.front, m)
+			}
 			w.takesAtMost(timeout+10*ms, func() { c.says("INCR a", "-UNKNOWN…") })
 		})
 	}
