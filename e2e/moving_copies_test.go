@@ -186,6 +186,7 @@ func TestImportReplacesNothingWithASourceThatHasLostAllItsKeysSinceItWasAsked(t 
 	cart := keyOn(0, 3)
 	for name, lose := range map[string]func(*redis.Client){
 		"reset":             func(c *redis.Client) { m.do(c, "FLUSHALL", "CONFIG RESETSTAT") },
+		"deleted":           func(c *redis.Client) { m.do(c, "DEL "+cart) },
 		"reset and written": func(c *redis.Client) { m.do(c, "FLUSHALL", "CONFIG RESETSTAT", "SET session 1") },
 		"slot": func(c *redis.Client) {
 			m.do(c, fmt.Sprint("CLUSTER FLUSHSLOT ", c.ClusterKeySlot(m.ctx, cart).Val()), "SET {b} 1")

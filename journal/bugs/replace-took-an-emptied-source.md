@@ -9,10 +9,10 @@
 **Fix.** Until the old keys are replaced, a link to another run of a server stops the import. A file named `*.base.rdb` is refused.
 
 A later tester (a model) got the same loss from a `FLUSHALL`, which leaves the run id as it is and need not break the link. So the import also compares the counts of flushes, at each link and once the snapshot has come.
-The next got past that with `CONFIG RESETSTAT`, and by following an empty server for a moment. A check for an empty snapshot was the wrong answer to that. A fourth tester (a model) passed it with one write or with `CLUSTER FLUSHSLOT`, and it refused a sound primary that had only a way back's keys.
+The next got past that with `CONFIG RESETSTAT`, and by following an empty server for a moment. A check for an empty snapshot was not enough for that. A fourth tester (a model) passed it with one write or with `CLUSTER FLUSHSLOT`, and it refused a sound primary that had only a way back's keys.
 
 Those checks are now one, made once the snapshot has come, against the import's first survey. The server must be the same process, not promoted since, with counts that were not reset, and must have run none of the commands at which its stream would stop the import.
-Receiving the snapshot whole cannot replace this check, since that of an emptied server is whole. Keys that go by `DEL`, expiry, eviction or `DEBUG` do not stop an import, before its snapshot or after.
+Receiving the snapshot whole cannot replace this check, since that of an emptied server is whole. We dropped the check for an empty snapshot too, and a fifth tester (a model) lost all keys by a `REPLICAOF` that was broken off, which no count shows. So it is back, and counts a way back's keys on both sides.
 
 **Test.** `TestImportReplacesNothingWithASourceThatHasLostAllItsKeysSinceItWasAsked`, `TestImportReplacesKeysWithASourceThatHasOnlyThoseOfAWayBack`, `TestImportReplacesNothingWithASourceThatIsFlushedBeforeItsSnapshot`, `TestImportReplacesNothingWithASourceThatHasRestarted`, and a case of `TestImportFromFiles`.
 

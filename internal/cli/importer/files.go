@@ -29,7 +29,7 @@ func (j *job) loadFiles(ctx context.Context) error {
 	defer files.close()
 	var keys atomic.Int64
 	if err := files.each(ctx, runtime.GOMAXPROCS(0), func(_ context.Context, _ int, f *rdb.File) error {
-		n, err := checkSnapshot(f)
+		n, _, err := checkSnapshot(f)
 		keys.Add(n)
 		return err
 	}); err != nil {
@@ -53,15 +53,15 @@ func (j *job) loadFiles(ctx context.Context) error {
 	return err
 }
 
-// checkSnapshot reads one to its end.
-func checkSnapshot(f *rdb.File) (keys int64, _ error) {
+// checkSnapshot reads one to its end. It counts the keys that an import loads, and all.
+func checkSnapshot(f *rdb.File) (keys, all int64, _ error) {
 	for f.Next() {
-		if !bytes.HasPrefix(f.Key.Name, []byte(redisio.OwnPrefix)) {
+		if all++; !bytes.HasPrefix(f.Key.Name, []byte(redisio.OwnPrefix)) {
 			keys++
 		}
 		_ = f.Key.Each(func(rdb.Item) bool { return true }) // damage sticks
 	}
-	return keys, f.Err()
+	return keys, all, f.Err()
 }
 
 // every calls f regularly, until the function that it returns is called.

@@ -98,7 +98,8 @@ func (s *shard) receive(ctx context.Context, link io.Reader, held *spool) (sent,
 		return sent, sent, nil
 	}
 	sent = rdb.NewFile(io.TeeReader(link, held))
-	if _, err := checkSnapshot(sent); err != nil {
+	_, keys, err := checkSnapshot(sent)
+	if err != nil {
 		return nil, nil, err
 	}
 	if err := s.ask(func() error {
@@ -109,6 +110,9 @@ func (s *shard) receive(ctx context.Context, link io.Reader, held *spool) (sent,
 		return s.checkNotEmptied(now)
 	}); err != nil {
 		return nil, nil, err
+	}
+	if keys == 0 && len(s.atFirst.Keys) > 0 { // some losses show in no count
+		return nil, nil, s.keep("its snapshot is empty, though it was not when the import began, so it may have lost keys")
 	}
 	_ = held.add(nil, io.EOF)
 	if r.awaited.Add(-1) == 0 && r.begin() {
