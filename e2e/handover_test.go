@@ -438,6 +438,16 @@ func TestAGatewayStaysIfItsSuccessorIsNoGood(t *testing.T) {
 	noError(t, g.Restart(ctx)) // over the socket that a kill has left
 }
 
+// The supervisor cannot hear a hangup while it starts a successor.
+func TestAGatewayReloadsIfItsSuccessorFails(t *testing.T) {
+	_, g := replaceable(t, "--supervise")
+	socket := filepath.Join(g.Dir, "handover")
+	soon(t, "the socket", func() bool { return os.Remove(socket) == nil })
+	noError(t, os.WriteFile(socket, nil, 0o600))
+	noError(t, syscall.Kill(g.Pid(), syscall.SIGUSR2))
+	soon(t, "the reload", func() bool { return timesLogged(t, g, "reloaded") == 1 })
+}
+
 func TestASupervisorReplacesItsGatewayAndEndsWithTheLast(t *testing.T) {
 	_, g := replaceable(t, "--supervise")
 	ctx, app, crew := t.Context(), steadfast(t, redis.Options{Addr: g.Addr}), newCrew(t)

@@ -6,8 +6,8 @@
 
 **Cause.** The supervisor passed the signal to a process that did not listen for it yet.
 
-**Fix.** A gateway starts with that signal ignored, until it listens. It reads its users and certificates afterwards, so it misses nothing.
+**Fix.** A gateway starts with that signal ignored, until it listens. It reads its users and certificates afterwards, so it misses nothing. The supervisor ignores the signal too while it forks, and the next tester (a model) lost 19 of 40 reloads that way, beside a successor that failed. So the old gateway then reloads.
 
-**Test.** `TestAHangupKillsNoGatewayThatIsStillStarting`.
+**Test.** `TestAHangupKillsNoGatewayThatIsStillStarting`, `TestAGatewayReloadsIfItsSuccessorFails`.
 
-**Cost.** The supervisor ignores the signal too while it forks. If one falls just then, and that successor fails, the old gateway has not reloaded.
+**Cost.** A failed handover reloads the users unasked.

@@ -141,31 +141,36 @@ func supervise(ctx context.Context, hangups chan os.Signal, log *slog.Logger) er
 			<-w.exited
 		}
 	}()
-	first, err := startWard(quit, hangups, nil)
+	newest, err := startWard(quit, hangups, nil)
 	if err != nil {
 		return err
 	}
-	wards[first] = true
+	wards[newest] = true
+	reload := func() {
+		for w := range wards {
+			_ = w.cmd.Process.Signal(syscall.SIGHUP) // it may have exited
+		}
+	}
 	orphaned := false // a gateway has crashed beside its successor, which may fail for that
 	for serving := 1; ; {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-hangups:
-			for w := range wards {
-				_ = w.cmd.Process.Signal(syscall.SIGHUP) // it may have exited
-			}
+			reload()
 		case <-replacements:
 			forgetExited(wards)
 			if next, err := startWard(quit, hangups, nil); err != nil {
 				log.Error("cannot start a successor, so the gateway stays", "error", err)
 			} else {
-				wards[next], serving = true, serving+1
+				wards[next], newest, serving = true, next, serving+1
 			}
 		case w := <-quit:
 			if serving > 1 {
 				serving, orphaned = serving-1, orphaned || w.store.Has(handover.Plain)
-				w.store.Close()
+				if w.store.Close(); w == newest { // only it has read what a hangup during its start was for
+					reload()
+				}
 				continue
 			}
 			_ = w.socket.CloseWrite()
