@@ -157,7 +157,7 @@ func (r *Reach) Forward(ctx context.Context, at Moment, acceptUneven bool, into 
 }
 
 var errMayLackDatabases = errors.New("a recovery since that moment made a new map, so it may have given up a database that was first used after the backup: " +
-	"choose a later moment or backup, or if there was no such database, pass --accept-uneven")
+	"choose a later moment or backup, or if there was no such database, pass --accept-uneven, which also accepts a moment that is in no lull")
 
 // mayLackDatabases reports whether a new map has come since an epoch. That recovers every partition, with a leap in
 // its epoch, and cannot tell a database that has no copy left from one that was never used.
