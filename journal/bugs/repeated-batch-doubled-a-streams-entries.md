@@ -6,8 +6,8 @@
 
 **Cause.** After a repeat only lists were sent again from their `put`, though a Redis stream's patches add too. Those of the other types set things.
 
-**Fix.** Both types are sent again.
+**Fix.** Both types are sent again. The next tester (a model) found that one more repeat then made a batch of the whole key, which a sink refused for its size. Now twelve tries in parts come first. That tester's sink fails every fifteenth request, and so still never gets its key (`TestKnownIssueASinkThatKeepsFailingGetsAListAsOneBatch`). We kept the fix, since that stops loudly and the old bug was silent.
 
-**Test.** `TestRepeatedBatchesLeaveASnapshotRight/stream`.
+**Test.** `TestRepeatedBatchesLeaveASnapshotRight/stream`, `TestAListIsResentInPartsToASinkThatFailsNowAndThen`.
 
 **Cost.** During a snapshot, a follower keeps the lines of each partition's current Redis stream in memory.

@@ -79,18 +79,22 @@ func (s *sender) deliver(ctx context.Context, lines []Line) error {
 	return err
 }
 
-// resend sends a list in batches of the usual size. If one of those is repeated too, it sends the list as one batch,
-// since a sink that often fails might never take them all at the first try.
+// resend sends a list in batches of the usual size, and starts again if one of those is repeated too. In the end it sends
+// the list as one batch, since a sink that often fails might never take them all at the first try.
 func (s *sender) resend(ctx context.Context, list []Line) error {
-	for sent := 0; sent < len(list); {
-		n := linesWithin(list[sent:], s.limit)
-		repeated, err := s.send(ctx, list[sent:sent+n])
-		if err == nil && repeated && sent > 0 {
-			_, err = s.send(ctx, list)
-			return err
+	const triesInParts = 12
+	for sent, tries := 0, 0; sent < len(list); {
+		n := len(list)
+		if tries < triesInParts {
+			n = linesWithin(list[sent:], s.limit)
 		}
-		if sent += n; err != nil {
+		switch repeated, err := s.send(ctx, list[sent:sent+n]); {
+		case err != nil:
 			return err
+		case repeated && sent > 0:
+			sent, tries = 0, tries+1
+		default:
+			sent += n
 		}
 	}
 	return nil

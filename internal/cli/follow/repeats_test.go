@@ -29,6 +29,7 @@ import (
 
 	"example.com/baton/changes"
 	"example.com/baton/internal/testing/changestest"
+	"example.com/baton/internal/testing/known"
 )
 
 // listSink keeps lists, and drops repeats by the manual's rules.
@@ -103,6 +104,38 @@ func repeatBatchesOf(t *testing.T, value changes.Type) {
 			})
 		}
 	}
+}
+
+// largestBatch sends a list in three parts, to a sink that takes every batch but fails some calls.
+func largestBatch(t *testing.T, fails func(call int) bool) (lines int) {
+	var calls int
+	s := newSender(Options{BatchBytes: 1, Sink: sinkFunc(func(b Batch) error {
+		lines = max(lines, len(b.Lines))
+		if calls++; fails(calls) {
+			return errors.New("the acknowledgement was lost")
+		}
+		return nil
+	})}, func(*changes.Event) bool { return true })
+	defer s.close()
+	for _, op := range []changes.Op{changes.OpPut, changes.OpPatch, changes.OpPatch} {
+		part := changes.Change{Op: op, Type: changes.TypeList, Key: []byte("l"), Last: true}
+		s.put(t.Context(), &changes.Event{Kind: changes.KindSnapshot, Changes: []changes.Change{part}})
+	}
+	if err := s.flush(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	return lines
+}
+
+func TestAListIsResentInPartsToASinkThatFailsNowAndThen(t *testing.T) {
+	if lines := largestBatch(t, func(call int) bool { return call == 3 || call == 6 }); lines != 1 {
+		t.Errorf("a batch has %d lines", lines)
+	}
+}
+
+func TestKnownIssueASinkThatKeepsFailingGetsAListAsOneBatch(t *testing.T) {
+	lines := largestBatch(t, func(call int) bool { return call%3 == 0 })
+	known.Issue(t, lines > 1, "a batch has %d lines", lines)
 }
 
 func TestASinkThatTakesASnapshotSlowlyIsNotStalled(t *testing.T) {
