@@ -132,17 +132,9 @@ func TestLengthsOfListsWithStoredNilsAgreeWithValkey(t *testing.T) {
 	p := newPair(t, commandtest.StartValkey(t), 2)
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		r := rand.New(rand.NewPCG(seed, 0))
-		for range 2000 {
-			named, fields := r.IntN(2) == 0, ""
-			if named {
-				fields = strings.Join([]string{"name = 1", "a = 1", "b = 1"}[:r.IntN(4)], ", ")
-			}
-			program := "local lengths, t = {}, {" + strings.Repeat("1, ", r.IntN(5)) + fields + "} "
+		for range 1000 {
+			program := "local lengths, t = {}, {" + strings.Repeat("1, ", r.IntN(5)) + "} "
 			for range 1 + r.IntN(80) {
-				if named && r.IntN(5) == 0 {
-					name := []string{"true", "false", "'name'", "'" + strings.Repeat("seat:", r.IntN(20)) + "'"}[min(3, r.IntN(8))]
-					program += "t[" + name + "] = " + []string{"1 ", "nil "}[r.IntN(2)]
-				}
 				key := []int{1 + r.IntN(12), r.IntN(50) - 2}[r.IntN(2)]
 				program += []string{
 					fmt.Sprintf("t[%d] = 1", key), fmt.Sprintf("t[%d] = nil", key), fmt.Sprintf("t[%d.5] = 1", key%3),

@@ -2,18 +2,17 @@ package script
 
 import (
 	"math"
-	"math/bits"
 	"slices"
 
 	lua "github.com/yuin/gopher-lua"
 )
 
 // Lua gives a new key the place of a removed one if its hash leads there, and that decides when a table is next resized.
-// So a small table follows where Lua would have put each field. Then # of a list in which nils
+// So a small table whose keys are all numbers follows where Lua would have put each field. Then # of a list in which nils
 // were stored ends where it does in Lua. Lua's way can resize a table at every step of a queue, so a large one does not
-// follow it, and a small one only for so long. Nor does one with a key that Lua hashes by its address.
+// follow it, and a small one only for so long.
 
-const maxLaidOutFields, maxLaidOutItems, maxLaidOutName, maxChurn = 64, 1024, 256, 64
+const maxLaidOutFields, maxLaidOutItems, maxChurn = 64, 1024, 64
 
 // layout is Lua's hash part.
 type layout struct {
@@ -22,47 +21,12 @@ type layout struct {
 
 // home is the place that a key's hash leads to.
 func (l *layout) home(key lua.LValue) int {
-	switch key := key.(type) {
-	case lua.LString:
-		return int(hashOfName(string(key)) % uint32(len(l.keys)))
-	case lua.LBool:
-		if key {
-			return 1 % len(l.keys)
-		}
-		return 0
-	}
 	n := float64(key.(lua.LNumber))
 	if n == 0 {
 		return 0
 	}
 	b := math.Float64bits(n)
 	return int((uint32(b) + uint32(b>>32)) % uint32((len(l.keys)-1)|1))
-}
-
-// hashOfName is MurmurHash3's of 32 bits, seeded with the length, as in Valkey. Redis has another.
-func hashOfName(name string) uint32 {
-	size := uint32(len(name))
-	h, word := size, uint32(0)
-	scramble := func(word uint32) uint32 { return bits.RotateLeft32(word*0xcc9e2d51, 15) * 0x1b873593 }
-	for i := range len(name) {
-		if word |= uint32(name[i]) << (i % 4 * 8); i%4 == 3 {
-			h, word = bits.RotateLeft32(h^scramble(word), 13)*5+0xe6546b64, 0
-		}
-	}
-	h ^= scramble(word) ^ size
-	h = (h ^ h>>16) * 0x85ebca6b
-	h = (h ^ h>>13) * 0xc2b2ae35
-	return h ^ h>>16
-}
-
-func hasHome(key lua.LValue) bool {
-	switch key := key.(type) {
-	case lua.LNumber, lua.LBool:
-		return true
-	case lua.LString:
-		return len(key) <= maxLaidOutName
-	}
-	return false
 }
 
 // place puts a key in its home, unless another is at home there. Whichever has to yield gets the last free place.
@@ -84,7 +48,7 @@ func (l *layout) place(key lua.LValue) {
 
 // layOut comes before a key is added to the fields.
 func (t *table) layOut(key lua.LValue) {
-	if !hasHome(key) || len(t.fields) == cap(t.fields) {
+	if _, isNumber := key.(lua.LNumber); !isNumber || len(t.fields) == cap(t.fields) {
 		t.layout = nil
 		return
 	}
@@ -116,7 +80,7 @@ func (t *table) layOutAsResized(old *table) {
 
 // dropRemoved forgets the removed field whose place Lua would give to a new key, if there is one.
 func (t *table) dropRemoved(key lua.LValue) {
-	if t.layout == nil || !hasHome(key) {
+	if _, isNumber := key.(lua.LNumber); !isNumber || t.layout == nil {
 		return
 	}
 	at := t.layout.home(key)
@@ -129,9 +93,9 @@ func (t *table) dropRemoved(key lua.LValue) {
 		return
 	}
 	if t.layout.keys[at], t.fields = nil, slices.Delete(t.fields, place, place+1); t.index != nil {
-		t.index.remove(old)
+		delete(t.index.others, old)
 		for i := place; i < len(t.fields); i++ {
-			t.index.set(t.fields[i].key, i)
+			t.index.others[t.fields[i].key] = i + 1
 		}
 	}
 	t.noteChurn()

@@ -19,7 +19,7 @@ type table struct {
 	items  []lua.LValue // lua.LNil in the holes
 	fields []field      // their capacity is the size of Lua's hash part
 	index  *fieldIndex  // nil while there are few fields
-	layout *layout      // nil unless it is small (layout.go)
+	layout *layout      // nil unless it is small, and its keys are numbers (layout.go)
 	meta   *table
 	frozen bool  // it outlives the run, so no script may change it
 	churn  uint8 // how often following the layout has moved its fields
@@ -31,22 +31,6 @@ type field struct{ key, value lua.LValue }
 type fieldIndex struct {
 	names  map[string]int
 	others map[lua.LValue]int
-}
-
-func (x *fieldIndex) set(key lua.LValue, place int) {
-	if name, ok := key.(lua.LString); ok {
-		x.names[string(name)] = place + 1
-	} else {
-		x.others[key] = place + 1
-	}
-}
-
-func (x *fieldIndex) remove(key lua.LValue) {
-	if name, ok := key.(lua.LString); ok {
-		delete(x.names, string(name))
-	} else {
-		delete(x.others, key)
-	}
 }
 
 // fewFields are searched one by one.
@@ -188,8 +172,13 @@ func (t *table) add(key, value lua.LValue) {
 		return
 	}
 	t.layOut(key)
-	if t.fields = append(t.fields, field{key, value}); t.index != nil {
-		t.index.set(key, len(t.fields)-1)
+	if t.fields = append(t.fields, field{key, value}); t.index == nil {
+		return
+	}
+	if name, ok := key.(lua.LString); ok {
+		t.index.names[string(name)] = len(t.fields)
+	} else {
+		t.index.others[key] = len(t.fields)
 	}
 }
 
