@@ -76,7 +76,7 @@ func TestASubscriberHearsWhatItsUserGains(t *testing.T) {
 				m.Process().Go(func() { w.nodes[i].Reconfigure(node.Limits{MemoryLimit: 1 << 30, MaxConnections: 100}) })
 			}
 			w.pass(100 * ms)
-			w.dial().says("AUTH root toor", "+OK", "PUBLISH other:1 no", ":1", "PUBLISH seat:1 yes", ":1")
+			w.dial().says("AUTH root toor", "+OK", "PUBLISH other:1 no", ":0", "PUBLISH seat:1 yes", ":1")
 			subscriber.expect(`*[$"pmessage" $"*" $"seat:1" $"yes"]`)
 		})
 	}

@@ -3,10 +3,10 @@ package gateway
 import (
 	"bytes"
 	"slices"
+	"strconv"
 	"strings"
 
 	"example.com/baton/internal/front/auth"
-	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
@@ -92,28 +92,26 @@ func (l *listener) catchUp() {
 }
 
 // withLimits adds to the words of a courier's LISTEN.TO. Its links have every right, so a node could not otherwise tell
-// which messages a pattern need not search. It accepts a nil entry.
+// which messages a pattern need not search, or who would hear one. It accepts a nil entry.
 func (l *listener) withLimits(words []string, e *pubsub.Entry[*Subscriber]) []string {
-	const mostUsers = 16
-	if !l.account.inNode || e == nil || !searches(e.Topic) {
+	limited := func(m *pubsub.Member[*Subscriber]) bool { return m.Holder.limits != nil }
+	if !l.account.inNode || e == nil || !e.MayPassLimits() || !slices.ContainsFunc(e.Members, limited) {
 		return words
 	}
 	var all []*auth.Limits
+	counts := map[*auth.Limits]int{}
 	for _, m := range e.Members {
-		if limits := m.Holder.limits; limits == nil || len(all) > mostUsers {
-			return words
-		} else if !slices.Contains(all, limits) {
+		limits := m.Holder.limits
+		if counts[limits]++; counts[limits] == 1 {
 			all = append(all, limits)
 		}
 	}
 	for _, limits := range all {
-		words = append(words, "WITHIN", strings.Join(auth.Grant{Limits: limits}.Words()[1:], " "))
+		words = append(words, "WITHIN", strings.Join(auth.Grant{Limits: limits}.Words()[1:], " "), strconv.Itoa(counts[limits]))
 	}
 	l.namesLimits = true
 	return words
 }
-
-func searches(t pubsub.Topic) bool { return t.Kind == pubsub.Pattern && command.Searches(t.Name) }
 
 // relimit gives a courier's subscriber new limits, and tells the nodes.
 func (s *Subscriber) relimit(limits *auth.Limits) {
@@ -122,7 +120,7 @@ func (s *Subscriber) relimit(limits *auth.Limits) {
 	}
 	s.limits = limits
 	for _, t := range inOrder(s.topics) {
-		if searches(t) {
+		if t.MayPassLimits() {
 			s.account.listener.recount(t)
 		}
 	}

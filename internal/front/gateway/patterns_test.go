@@ -60,3 +60,16 @@ func TestALimitedUsersPatternsCostOnlyTheMessagesThatItMayHear(t *testing.T) {
 		greedy.expect(`*[$"pmessage" $"__keyspace*:7:*"…`).hearsNothing()
 	})
 }
+
+func TestPublishCountsOnlyThoseWhoMayHearIt(t *testing.T) {
+	users := must(auth.ParseUsers("a data a prefix=a:\nb data b prefix=b:\nroot all root"))
+	atEachDoor(t, gateway.Config{Users: func() auth.Users { return users }}, func(w *world, dial func() *conn) {
+		login := func(user string) *conn { return dial().says("AUTH "+user+" "+user, "+OK") }
+		var last *conn
+		for _, user := range []string{"root", "b", "a", "a"} {
+			last = login(user).says("PSUBSCRIBE *", "*[…", "SUBSCRIBE __keyevent@0__:set", "*[…")
+		}
+		last.says("UNSUBSCRIBE __keyevent@0__:set", "*[…")
+		login("root").says("PUBLISH a:1 x", ":3", "PUBLISH b:1 x", ":2", "PUBLISH c:1 x", ":1", "PUBLISH __keyevent@0__:set a:1", ":2")
+	})
+}

@@ -70,12 +70,12 @@ func (s *Ear) listenAs(args [][]byte) bool {
 func (s *Ear) listenTo(args [][]byte) bool {
 	w := &exec.Words{Rest: args[3:]}
 	kind := slices.IndexFunc(pubsub.Kinds[:], func(name string) bool { return command.Is(args[1], name) })
-	t, count := pubsub.Topic{Kind: pubsub.Kind(max(kind, 0)), Name: string(args[2])}, w.Number()
-	if kind < 0 || count > 1<<31 {
+	t, count := pubsub.Topic{Kind: pubsub.Kind(max(kind, 0)), Name: string(args[2])}, readSubscribers(w)
+	if kind < 0 {
 		w.Fail(command.ErrTextSyntax)
 	}
 	w.Fail(t.Refusal(nil))
-	in := hub.Interest{Subscribers: int(count), Moves: s.readMoves(w), Within: s.readWithin(w)}
+	in := hub.Interest{Subscribers: count, Moves: s.readMoves(w), Within: s.readWithin(w)}
 	switch l := s.listener(w); {
 	case l == nil:
 	case s.hub.SetTopic(l, t, in):
@@ -84,6 +84,14 @@ func (s *Ear) listenTo(args [][]byte) bool {
 		s.x.Out.Error(pubsub.ErrTextQuota)
 	}
 	return true
+}
+
+func readSubscribers(w *exec.Words) int {
+	count := w.Number()
+	if count > 1<<31 {
+		w.Fail(command.ErrTextSyntax)
+	}
+	return int(count)
 }
 
 func (s *Ear) readMoves(w *exec.Words) (moves []hub.Move) {
@@ -95,8 +103,8 @@ func (s *Ear) readMoves(w *exec.Words) (moves []hub.Move) {
 }
 
 // readWithin is for the courier of a node, whose subscribers are of many users.
-func (s *Ear) readWithin(w *exec.Words) (within []*auth.Limits) {
-	for len(w.Rest) >= 2 && command.Is(w.Rest[0], "within") && s.x.Client.Rights == auth.All {
+func (s *Ear) readWithin(w *exec.Words) (within []hub.Share) {
+	for len(w.Rest) >= 3 && command.Is(w.Rest[0], "within") && s.x.Client.Rights == auth.All {
 		w.Next()
 		text := string(w.Next())
 		if s.limitsOf == nil {
@@ -110,7 +118,7 @@ func (s *Ear) readWithin(w *exec.Words) (within []*auth.Limits) {
 			}
 			s.limitsOf[text] = grant.Limits
 		}
-		within = append(within, s.limitsOf[text])
+		within = append(within, hub.Share{Limits: s.limitsOf[text], Subscribers: readSubscribers(w)})
 	}
 	return within
 }

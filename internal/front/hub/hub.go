@@ -61,8 +61,8 @@ type Listener struct {
 	account *account
 	// The hub's lock guards these,
 	topics   map[pubsub.Topic]*pubsub.Member[*Listener]
-	within   map[*pubsub.Member[*Listener]][]*auth.Limits // see Interest
-	scope    *auth.Limits                                 // what limits is, or is about to be
+	within   map[*pubsub.Member[*Listener]][]Share // see Interest
+	scope    *auth.Limits                          // what limits is, or is about to be
 	quota    pubsub.Quota
 	name     Name
 	evicted  bool                                   // it is being closed, and gets no more topics

@@ -17,7 +17,7 @@ func (h *Hub) NewListener(user string, limits *auth.Limits, waker loop.Waker) *L
 		Mailbox:      h.office.NewMailbox(waker),
 		account:      h.accountOf(user),
 		topics:       map[pubsub.Topic]*pubsub.Member[*Listener]{},
-		within:       map[*pubsub.Member[*Listener]][]*auth.Limits{},
+		within:       map[*pubsub.Member[*Listener]][]Share{},
 		scope:        limits,
 		sources:      map[int]int{},
 		told:         map[record.PartitionID]map[string]bool{},

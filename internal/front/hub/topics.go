@@ -14,7 +14,13 @@ import (
 type Interest struct {
 	Subscribers int
 	Moves       []Move
-	Within      []*auth.Limits // those of its subscribers, or nil if some may have none
+	Within      []Share // all of its subscribers, or nil if they have only the listener's limits
+}
+
+// Share is those of a topic's subscribers that have the same limits.
+type Share struct {
+	Limits      *auth.Limits
+	Subscribers int
 }
 
 // SetTopic is for the listener's session, or for the hub once that has gone. It reports false if the listener has too many.
@@ -67,11 +73,24 @@ func (h *Hub) changeTopic(l *Listener, t pubsub.Topic, subscribers int) (fits bo
 func (h *Hub) candidates(m *record.Message) pubsub.Candidates[*Listener] {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.index.Candidates(m).Narrow(m, func(member *pubsub.Member[*Listener]) bool {
-		allows := func(limits *auth.Limits) bool { return command.AllowsMessage(limits, m) }
-		within := member.Holder.within[member]
-		return allows(member.Holder.scope) && (within == nil || slices.ContainsFunc(within, allows))
-	})
+	return h.index.Candidates(m).Narrow(m, func(member *pubsub.Member[*Listener]) bool { return hearers(member, m) != 0 })
+}
+
+// hearers counts those of a member's subscribers whose limits allow a message.
+func hearers(member *pubsub.Member[*Listener], m *record.Message) (n int) {
+	if !command.AllowsMessage(member.Holder.scope, m) {
+		return 0
+	}
+	shares := member.Holder.within[member]
+	if shares == nil {
+		return member.Count()
+	}
+	for _, s := range shares {
+		if command.AllowsMessage(s.Limits, m) {
+			n += s.Subscribers
+		}
+	}
+	return n
 }
 
 // missedNothing reports whether an ear's log certainly has no message on its listener's topics, from a record on.
@@ -97,14 +116,20 @@ func (h *Hub) Refusal(m *record.Message) string {
 	return h.candidates(m).Refusal(m)
 }
 
-// AudienceOf counts the subscribers of a message's channel and of the patterns that match it.
+// AudienceOf counts the subscribers of a message's channel and of the patterns that match it, who may hear it.
 func (h *Hub) AudienceOf(m *record.Message) (subscribers int) {
 	var room [4]*pubsub.Entry[*Listener]
 	entries := h.candidates(m).Match(room[:0], m)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, e := range entries {
-		subscribers += e.Subscribers
+		if !e.MayPassLimits() {
+			subscribers += e.Subscribers
+			continue
+		}
+		for _, member := range e.Members {
+			subscribers += hearers(member, m)
+		}
 	}
 	return subscribers
 }

@@ -161,3 +161,8 @@ func (q *Quota) Bytes() int {
 	const matcherBytes = 4 << 10
 	return q.bytes + q.patterns*matcherBytes
 }
+
+// MayPassLimits reports whether a user may have the topic and yet not hear all of its messages.
+func (t Topic) MayPassLimits() bool {
+	return t.Kind == Pattern || strings.HasPrefix(t.Name, "__keyevent@")
+}

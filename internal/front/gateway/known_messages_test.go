@@ -1,0 +1,75 @@
+package gateway_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/testing/known"
+)
+
+// journal/bugs/limit-count-of-a-transactions-message.md
+func TestKnownIssueATransactionKeepsItsOwnCountAtARoleChange(t *testing.T) {
+	w, rows, _ := newSparseWorld(t)
+	source := w.machines[rows[1].Active[1]-'0']
+	sub, c := w.dial().says("SUBSCRIBE b", "*[…"), w.dial()
+	queue := func() *conn { return c.says("MULTI", "+OK", "INCR a", "+QUEUED", "PUBLISH b x", "+QUEUED") }
+	queue().says("EXEC", "*[:2 :1]")
+	w.Slow(source, w.front, 200*ms, 0)
+	queue().send("EXEC")
+	w.pass(190 * ms)
+	source.Process().Kill()
+	reply := c.next().String()
+	sub.expect(message("b", "x"), message("b", "x"))
+	known.Issue(t, reply == "*[:3 :0]", "EXEC gave %s, and one subscriber heard it", reply)
+}
+
+// journal/bugs/read-passed-a-subscription-on-a-node.md
+func TestKnownIssueAReadPassesAnUnreadSubscriptionOnANodeOfSeveral(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	w.ShortIO = 0
+	dial, node := w.dialer("a"), w.active("a").Process()
+	caller, sub := dial().says("PUBLISH a 0", ":0"), dial().says("SUBSCRIBE b", "*[…")
+	node.Pause()
+	caller.send("PING")
+	w.pass(ms)
+	sub.send(append(slices.Repeat([]string{"UNSUBSCRIBE b", "SUBSCRIBE b"}, 10), "SUBSCRIBE a")...)
+	w.pass(ms)
+	caller.send("GET a")
+	w.pass(ms)
+	node.Resume()
+	count := caller.expect("+PONG", "_").send("PUBLISH a 42").next()
+	known.Issue(t, count.String() == ":0", "PUBLISH gave %s", count)
+}
+
+// It depends on how near the subscriber's turn is, so several moments are tried.
+func TestKnownIssueAReadPassesASubscriptionThatWaitsItsTurn(t *testing.T) {
+	t.Parallel()
+	var count string
+	for moment := 15 * ms; moment < 30*ms && count != ":0"; moment += ms {
+		count = countInAnOverload(newSerialWorld(t, gateway.Config{}), moment)
+	}
+	known.Issue(t, count == ":0", "PUBLISH gave %s", count)
+}
+
+func countInAnOverload(w *world, moment time.Duration) string {
+	w.ShortIO = 0
+	caller, publisher := w.dial().says("DEL a", ":0"), w.dialer("a")().says("PUBLISH a 0", ":0")
+	var crowd []*conn
+	for range 600 {
+		crowd = append(crowd, w.dial().says("PING", "+PONG"))
+	}
+	sub, front := w.dial().says("PING", "+PONG"), w.front.Process()
+	front.Pause()
+	for _, c := range append(crowd, sub) {
+		c.send(slices.Repeat([]string{"PING"}, 1100)...) // under 16 KiB
+	}
+	w.pass(ms)
+	front.Resume()
+	w.pass(moment)
+	sub.send("SUBSCRIBE a")
+	w.pass(w.Jitter) // so that it arrives first
+	caller.says("GET a", "_")
+	return publisher.send("PUBLISH a 42").next().String()
+}
