@@ -24,4 +24,4 @@ def delay_behind(key):
 
 
 short, long = delay_behind("a:{x}"), delay_behind("a:{x}" + ":" * 60000)
-rig.finish(long > max(0.5, 10 * short), f"b's message took {long:.2f} s behind the events of a's long key, and {short:.2f} s behind a short one's")
+rig.finish(long > max(0.5, 10 * short), f"b's message took {long:.2f} s behind a's long key, and {short:.2f} s behind a short one")
