@@ -27,4 +27,4 @@ The planted `write-stays-with-the-old-active` breaks it at `gateway` seed 4, and
 Its first form had no exceptions for transactions and messages, and failed 16 of 500 seeds. Those that we traced had two causes, for which it now allows.
 
 - **A partition serves, and yet a write needs more.** A transaction needs its home to reach its lenders. After a restart of all nodes, a message is [held for 0.8 s](counts-low-after-failover.md), and with it its gateway's writes to that partition. So where such a call was stuck, any fault counts until 1.5 s after its end.
-- **A timeout of 200 ms is too short for the simulated machines.** With syncs of 8 ms, transactions that waited for each other got `UNKNOWN` with no fault. A gateway keeps a sixteenth of its timeout for taking one back, which is then 12 ms. That is a known issue. At that timeout the rule judges only lost ids and replies.
+- **A timeout of 200 ms is too short for the simulated machines.** With syncs of 8 ms, transactions that waited for each other got `UNKNOWN` with no fault. A gateway keeps a sixteenth of its timeout for taking one back, which is then 12 ms. That [has been fixed](slow-disks-left-transactions-in-doubt.md). At that timeout the rule judges only lost ids and replies.
