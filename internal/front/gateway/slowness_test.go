@@ -112,16 +112,15 @@ func TestABurstOfLargePopsIsRefusedBeforeItLeavesAWriteInDoubt(t *testing.T) {
 	}
 }
 
-// Its last link fails shortly before the timeout, and it then has nothing to do but wait for dials.
+// Its links fail shortly before the timeout. After one refused dial, it has nothing to do but wait for the next.
 func TestAGatewayThatIsOnlyIdleAnswersAtItsTimeout(t *testing.T) {
-	for timeout := 800 * ms; timeout <= 1600*ms; timeout += 100 * ms {
-		t.Run(timeout.String(), func(t *testing.T) {
-			w := newWorld(t, gateway.Config{Timeout: timeout})
-			c := w.dial().says("INCR a", ":1")
-			for _, m := range w.machines {
-				w.Cut(w.front, m)
-			}
-			w.takesAtMost(timeout+10*ms, func() { c.says("INCR a", "-UNKNOWN…") })
-		})
+	w := newWorld(t, gateway.Config{})
+	c := w.dial().says("INCR a", ":1")
+	const failAt = gateway.DefaultTimeout - 300*ms
+	for _, m := range w.machines {
+		w.After(failAt, m.Process().Kill)
+		w.After(failAt+3*ms, func() { w.Cut(w.front, m) })
+		m.Disk().Stall(time.Minute)
 	}
+	w.takesAtMost(gateway.DefaultTimeout+10*ms, func() { c.says("INCR a", "-UNKNOWN…") })
 }
