@@ -137,10 +137,11 @@ func TestALongScriptIsAnsweredWithinATimeoutOfItsOwnTime(t *testing.T) {
 		"reset":    {func(w *world) { resetLinks(w.active("a").Process()) }, takes - at, ":1"},
 		"kill":     {func(w *world) { w.active("a").Process().Kill() }, 0, ":1"}, // its second run is quick
 		"pause":    {func(w *world) { w.active("a").Process().Pause() }, 0, ":1"},
-		"outage":   {func(w *world) { w.Cut(w.front, w.active("a")) }, ms, "-UNKNOWN…"}, // the last notice and the reply each take a hop
+		"outage":   {func(w *world) { w.Cut(w.front, w.active("a")) }, 300 * time.Microsecond, "-UNKNOWN…"}, // the last notice and the reply each take a hop
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, gateway.Config{})
+			w.Preempt = 0 // each would add up to a millisecond
 			c := w.dial().runLongScript(takes)
 			w.pass(at)
 			test.fault(w)

@@ -43,6 +43,11 @@ func TestASlowPopIsGivenUpOnceItsNodeFallsSilent(t *testing.T) {
 	})
 }
 
+func TestKnownIssueAWriteThatIsOnlySlowIsLeftInDoubt(t *testing.T) {
+	reply := newWorld(t, gateway.Config{}).dialSlowly().send("RPUSH q next").expect(":1").next()
+	known.Issue(t, strings.HasPrefix(reply.Text, "UNKNOWN"), "it got %s", reply)
+}
+
 func TestAPopOnADelayedLinkIsAnsweredAtItsTimeout(t *testing.T) {
 	w := newWorld(t, gateway.Config{})
 	popper, other := w.dial().says("RPUSH q job", ":1"), w.dial().says("LLEN q", ":1")

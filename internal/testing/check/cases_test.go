@@ -74,7 +74,8 @@ func writtenCases() map[string]struct {
 		want   check.Rule
 	}{
 		"another node takes a write":      {written(0, open, setElsewhere(100), marked), check.RuleOneActive},
-		"it had it before the branch":     {written(0, open, setElsewhere(10), marked), ""},
+		"it had it before the branch":     {written(0, callAt("y", 50, "CHANGES.OPEN 0 START", opened(2, 0, first)), setElsewhere(10), marked), ""},
+		"no active came before that":      {written(0, open, setElsewhere(10), marked), check.RuleOneActive},
 		"a stale read on another machine": {written(time.Millisecond, set, miss), check.RuleLinearizable},
 		"unless the clocks could hide it": {written(30*time.Millisecond, set, miss), ""},
 		"a write in doubt may land late":  {written(0, doubt, miss, callAt("y", 900, "GET k", "v")), ""},

@@ -45,5 +45,10 @@ func (p *partition) branchesSeen() map[string]int64 {
 	for _, v := range p.views {
 		note(v.branch(), v.call)
 	}
+	for _, v := range p.views {
+		if v.Epoch == 1 { // there was no earlier active
+			seen[v.branch()] = -forever
+		}
+	}
 	return seen
 }

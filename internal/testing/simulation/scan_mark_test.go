@@ -37,7 +37,7 @@ func TestNoScanThatSpansARestartPassesTheGuard(t *testing.T) {
 				return
 			}
 		}
-		if !ends(begin()) {
+		if fresh := begin(); !ends(fresh) || !ends(fresh>>highShift<<highShift|pastAllKeys|fresh%low) {
 			c.violate("a scan from after the restart is repeated")
 		}
 		c.flush(c.inService())
