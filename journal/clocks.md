@@ -37,7 +37,7 @@ So two clocks that differ now start nothing while the map shows a third node up.
   If only the programs stop, the kernel's time since boot has [measured it](saved-time.md#a-machine-that-stays-up).
   A second reader checked the argument, and found no other gap.
 - A deadline does not remember whether it was given as a date. One that was set before the correction keeps the life that it had left. No rule is right for all, even with a flag on every key.
-  Two clients can send the same `EXPIREAT`: one means a true date, and the other its own equally wrong clock plus a minute. After the correction the first needs the date, and the second its minute. A second reader (a model) gave that proof.
+  Two clients can send the same `EXPIREAT`: one means a true date, and the other its own equally wrong clock plus a minute. After the correction the first needs the date, and the second its minute, which P6 promises it. A second reader (a model) gave that proof.
 - A change that was made while the clocks were wrong keeps its wrong time and deadline in streams. A later snapshot gives the same deadline by the corrected time.
 
 ## Streams must not change their minds

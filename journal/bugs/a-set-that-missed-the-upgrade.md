@@ -22,3 +22,6 @@ Seventeen did the same from v0.4.0 at level 3: 364,288, no error, 112 ms. Only t
 Until the upgrade is finished, every node keeps a connection to every voter. 120 idle nodes took 2.4 cores in all, up from 1.7, and 262 descriptors each, up from 201. A thousand would ask 50,000 questions a second, which was not measured.
 
 **What it leaves.** [Nothing can stop](../fenced-recovery.md#a-node-that-never-heard-of-the-upgrade) a set whose members all run earlier releases, so `recover` still names the nodes that missed the raise.
+
+Nor can a recovery at level 3 be fenced, even if every node ran this program when it was last heard. That level promises that any node can go back to v0.3.0 at any time. A set that does so during its cut looks the same to the controller as one that does not, and nothing stops it.
+A voter that goes back forgets any refusal, since its map has no place for a fence. If its answer did not count, going back would stop the cluster. The format that ends both is level 4, so the fix is to finish the upgrade.

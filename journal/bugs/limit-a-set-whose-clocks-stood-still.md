@@ -54,7 +54,7 @@ These are single runs of `baton bench kv --writes 50 --pipeline 1 --duration 5s`
 
 No other run had an error, so up to 60 nodes and one fault it costs only speed.
 
-**Why it stays.** It breaks what [P5](../../docs/promises.md#p5-nothing-hangs) and v0.4.0 give: a node serves for 10 s without half the voters, so a bare majority can restart one node at a time.
+**Why it stays.** It makes a worse bug: ordinary faults then give `UNKNOWN`. Without it a node serves for 10 s without half the voters, so a bare majority can restart one node at a time.
 Three of seven real nodes were frozen, and a fourth was down for 3 s. The other three held the partition. Each of a gateway's four writers got `UNKNOWN`, and each of its four readers `UNAVAILABLE`.
 The unchanged program and v0.4.0 each answered over 5,500 commands with no error, the slowest in about 10 ms.
 
