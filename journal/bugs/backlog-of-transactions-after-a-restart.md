@@ -30,3 +30,6 @@ Two things had relied on the wait by accident:
 
 - A voter that had to replace its Raft log on a full disk waited for room for a new file, for ever. A quicker election made that likelier, and it left three full nodes with no controller. It now appends the snapshot to the file's reserve.
 - Gateways used the time to tell restarted nodes of their subscribers. Now only the commands that count subscribers wait for that.
+
+**Still open** (`TestKnownIssueALargeBacklogOfContendingTransactionsTimesOut`). Of 150 such transactions with syncs of 8 ms, 69 to 85 are refused, on three seeds. We tried letting them wait, by a timeout of 30 s: all succeed, but the last after 3.2 to 4.3 s, which would break P8 at the default.
+No tuning can close that gap. Each holds the key for two syncs, which makes 2.4 s with nothing else counted. It needs the shared loan above.

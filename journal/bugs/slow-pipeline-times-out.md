@@ -19,3 +19,6 @@ No job is slow for long in the simulator, so a trial build made a third of all j
 **What remains.** Other clients' writes still wait behind a burst that a fault has made the gateway send twice, or that has a message between it and them.
 
 **It came back for commands that stand in no queue:** `PUBLISH`, those across slots such as `MSET`, and sweeps. Both this rule and that for a connection's own long script went by the queue. So a `PUBLISH` behind 2 s of scripts was sent and answered `UNKNOWN` in the same instant. A tester (a model) showed it on real processes. Both rules now cover all of a connection's commands (`TestSlowCommandsUseUpNoTimeOfThosePipelinedBehindThem`).
+
+**Still open: scripts that together need more processor time than the timeout** (`e2e/known/scripts_outlast_the_timeout.py`). The timeout stops for a script that is running, but not for one that waits for a thread. So a trial build gave every script a thread at once.
+In one run each on four busy cores, all 64 then succeeded, against 2. But they took 32 s, by when a stock client has sent its script again, and a `PING` to the node took 1.1 s, against 0.08. That is past the longest failure timeout, so the clean refusal stays.

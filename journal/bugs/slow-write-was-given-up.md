@@ -23,3 +23,4 @@
 
 **What is left.** A link that cannot carry its node's 8 MiB of unsent replies within the timeout still leaves the writes behind those in doubt, as does a node that suddenly gets that slow. No gateway can keep both promises there: once a write has left and no answer has come by the timeout, a run in which it was applied looks like one in which it was not.
 A build that awaited them gave no `UNKNOWN` in 12 s on a starved node, against 38,717. But its slowest pipeline took 8.3 s, against 3.8, and 2 of 100 seeds broke `P8 prompt`.
+`TestKnownIssueANodeThatSuddenlyGetsSlowLeavesWritesInDoubt` shows the slow node.

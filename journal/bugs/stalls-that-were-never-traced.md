@@ -16,6 +16,9 @@
 Time slices of 0.1 ms were tried for all of the nodes' threads, set by `sched_setattr` in a wrapper, so that one that wakes runs ahead of the loops. In two runs of five bursts of 100 loops, the logs showed 5 and 4 failovers, against 6 and 7 without.
 With 20 loops they showed none, against 0 and 1. That is no cure, so it was not built in. Giving them to the control loop alone was not tried: it has no thread of its own.
 
+A session of its own for each node, by `setsid` in the case, did cure that case: no failover in two runs of five bursts, against 5 and 4. That fits Linux's autogroups, which then give the node as much time as all the loops together.
+It was not built in. A node would lose its terminal and Ctrl-C, and the call fails for a shell's job. Nor can it help if the burst is in the node itself, or at its hypervisor. The known issues give it as a remedy.
+
 **The 11.5 s** is 6 s of cut and 3.3 s of loading and recovery, which leaves about 2 s unexplained. Nothing here sets databases apart. A power cut resets no connection, as a kill does, so a client's retransmissions may account for it.
 
 **The stall** has the length of a [lost wake-up](../fleet.md#what-those-misses-were) that was fixed earlier, in which a lone write waited for its deadline of 4 s. That is a guess.
@@ -29,3 +32,12 @@ With 20 loops they showed none, against 0 and 1. That is no cure, so it was not 
 **A restarting node that seemed stuck for 2 s** showed again in one of five restarts among [sixty starved nodes](storms-at-sixty-nodes.md). The stacks had a thread decoding CBOR, which was runnable, and none that waited for a lock. Its cores were 1% idle, so that one was most likely waiting for a core.
 
 **Requests of 6 s during fills** did not show in `benchmarks large --gb 0.4 --rate 5000 --events calm,add,rebuild` on two busy cores. The slowest took 443 ms. That is far less data than in [the runs that had them](../large-data.md).
+
+## Later tries
+
+| What was seen | What was tried, on four busy cores | Result |
+|---|---|---|
+| A backlog of transactions that publish lasted 20 s | Four nodes and a gateway. Eight bursts of 10,000 across partitions from 500 connections, three with a freeze of 0.5 s and four with a kill. | Each was over in 1.7 s at most. After one kill 221 were refused, and as many messages were heard as transactions succeeded. |
+| A write waited 11.5 s after a power cut of 6 s | Five nodes frozen for 6 s, so that no connection was reset, and then killed and started, five times | Three databases each took a write 6.2 to 6.7 s after the freeze. No node logged a stuck loop. |
+| Subscribers of live nodes were closed around overlapping faults | Three storms of role changes | Not seen |
+| Requests took 6 s during fills | `benchmarks large --gb 0.6 --rate 20000 --events calm,add,rebuild`, beside 12 busy loops | The slowest took 166 ms. The one run that had 6 s also waited 118 s for its host's cores. |

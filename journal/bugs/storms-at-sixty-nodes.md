@@ -24,4 +24,4 @@ The third `churn` made 58,000 handovers and five kills. Its first 29,000 paused 
 
 No run that reached its checker lost a write or broke a stream's order. A refused move still fails a drill, but now only at its end.
 
-**Still open.** Neither `laggards` nor `churn` has passed three runs of three. That needs a quiet machine for about 75 minutes. No quick case shows it, other than `e2e/known/burst_fails_a_live_node_over.py` for the failovers.
+**Still open.** Neither `laggards` nor `churn` has passed three runs of three. That needs a quiet machine for about 75 minutes. `TestKnownIssueAStreamWaitsOverFiveSecondsAmongSixtyStarvedNodes` shows such a wait in simulation. It models only the starvation, as waits of up to a second for a core, and has none of the drills' handovers or ballast.

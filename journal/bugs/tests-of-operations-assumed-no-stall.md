@@ -17,7 +17,7 @@ One failure was [a bug in status](status-hid-why-a-node-waits.md).
 
 **What remains.** A stall can still fail those. Three kinds are the most exposed.
 
-- `TestHeavyCommandsDoNotStallOtherPartitions` failed about one run in seven on four cores that it shared with twelve busy loops. Its active was silent for 70 to 100 ms. The collector stopped the world for up to 41 ms in runs that passed, but no failing run was traced.
+- `TestHeavyCommandsDoNotStallOtherPartitions` failed about one run in seven on four cores that it shared with twelve busy loops. Its active was silent for 70 to 100 ms. The collector stopped the world for up to 41 ms in runs that passed, but no failing run was traced. At 7be6d770 it passed 12 runs of 12, all but the first beside twelve loops, which is too few to call it cured.
 - The drills of planned work, which allow go-redis no error, fail if one node pauses for 200 ms.
 - A grey failure must settle within 5 s, and a later pause starts new role changes.
 

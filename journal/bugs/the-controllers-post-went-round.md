@@ -13,3 +13,4 @@
 **Cost.** A machine that begins to limp for another reason in those 10 s stays the controller.
 
 **Still open.** This has not run on a fleet, so we do not know that it was the fleet's cause. Nor does it prevent [the failover of live nodes](stalls-that-were-never-traced.md) that are starved for longer than the timeout.
+`TestKnownIssueStarvedNodesKeepChangingTheirController` shows both on 24 simulated nodes, each of which now and then waits up to a second for a core. On four seeds, a minute had 3 to 5 controllers, and 19 to 23 live nodes were down at some time.
