@@ -63,7 +63,7 @@ func TestALimitedUsersPatternsCostOnlyTheMessagesThatItMayHear(t *testing.T) {
 
 func TestPublishCountsOnlyThoseWhoMayHearIt(t *testing.T) {
 	users := must(auth.ParseUsers("a data a prefix=a:\nb data b prefix=b:\nroot all root"))
-	atEachDoor(t, gateway.Config{Users: func() auth.Users { return users }}, func(w *world, dial func() *conn) {
+	atEachDoor(t, gateway.Config{Users: func() auth.Users { return users }}, func(_ *world, dial func() *conn) {
 		login := func(user string) *conn { return dial().says("AUTH "+user+" "+user, "+OK") }
 		var last *conn
 		for _, user := range []string{"root", "b", "a", "a"} {
