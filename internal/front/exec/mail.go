@@ -6,6 +6,7 @@ import (
 
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/pubsub"
+	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/front/script"
 	"example.com/baton/internal/replica/admit"
 	"example.com/baton/internal/replica/partition"
@@ -65,15 +66,20 @@ func (x *Executor) publishesBeside(j *Job, c *partition.Copy) bool {
 	if j.Stamp == nil || j.Failure != "" || j.Exec || len(j.Steps) != 1 || !j.Steps[0].Spec.Publishes() {
 		return false
 	}
-	m, reply := command.MessageOf(j.Steps[0].Args), []byte(":0\r\n") // its client has had its count
+	m := command.MessageOf(j.Steps[0].Args)
 	atHome := x.Env.Keeper().Env.Settings.PartitionOf(pubsub.Home(m.Sharded, m.Channel)) == c.ID()
 	fits := pubsub.NameRefusal(len(m.Channel)) == "" && len(m.Channel)+len(m.Payload) <= maxMailBytes
+	if !atHome || !fits {
+		return false
+	}
+	var reply resp.Writer
+	reply.Int(int64(x.Env.Audience.AudienceOf(&m)))
 	var g partition.Gate
-	if !atHome || !fits || !c.PublishBeside(j.Numbered, &m, j.Stamp, reply, &x.Request, &g) {
+	if !c.PublishBeside(j.Numbered, &m, j.Stamp, reply.Buf, &x.Request, &g) {
 		return false
 	}
 	start := len(x.Out.Buf)
-	x.giveAgain(string(reply))
+	x.giveAgain(string(reply.Buf))
 	x.Hold(&g, start, true)
 	return true
 }

@@ -147,7 +147,7 @@ func TestATransactionsMessagePassesALongScriptAtItsHome(t *testing.T) {
 	script := w.dial().runLongScript(3 * time.Second)
 	for _, writes := range [][]string{{"INCR b"}, {"INCR b", "INCR c"}} {
 		commands := inMulti(append(writes, "PUBLISH {a}news hello")...)
-		if reply := w.dial().send(commands...).lastOf(len(commands)).String(); !strings.HasPrefix(reply, "*") {
+		if reply := w.dial().send(commands...).lastOf(len(commands)).String(); !strings.HasPrefix(reply, "*") || !strings.HasSuffix(reply, " :1]") {
 			t.Errorf("%v got %s", commands, reply)
 		}
 	}
