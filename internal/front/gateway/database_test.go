@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/front/gateway"
 )
 
@@ -68,4 +69,21 @@ func TestFlushAllFollowsTheFirstWriteToADatabase(t *testing.T) {
 		writes, reads = append(writes, choice, "+OK", "SET k v", "+OK"), append(reads, choice, "+OK", "GET k", "_")
 	}
 	c.says(append(writes, "FLUSHALL", "+OK")...).says(reads...)
+}
+
+func TestFlushAllOutlastsASlowCheckOfTheMap(t *testing.T) {
+	w, _, _ := newSparseWorld(t)
+	controller, checker := w.machines[w.settle().Controller[1]-'0'], w.machines[6]
+	w.ask(admin.Request{Op: admin.OpMove, Partition: 0, Node: checker.Name()})
+	w.pass(2000 * ms)
+	if s := w.settle(); s.Partitions[0].Active != checker.Name() || checker == controller {
+		t.Fatalf("%s is the controller, and %s would check", s.Controller, s.Partitions[0].Active)
+	}
+	c := w.dial().says("FLUSHALL", "+OK", "SET k v", "+OK")
+	for delay := 10 * ms; delay <= 220*ms; delay += 10 * ms { // so that nobody is taken for dead
+		w.Slow(controller, checker, delay, 0)
+		w.Slow(checker, controller, delay, 0)
+		w.pass(100 * ms)
+	}
+	c.says("FLUSHALL", "+OK", "GET k", "_")
 }

@@ -3,26 +3,22 @@ package tagged
 import (
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/front/sweep"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
 )
 
 // checkMapFirst has a link's FLUSHALL wait for that. Its gateway goes on to the databases that the nodes have told it of.
+// It is not handed back meanwhile: another sending would need a check of its own, which would take as long.
 func (tr *track) checkMapFirst(args [][]byte) (done bool) {
-	checked, current, task, worker := false, false, tr.Task, tr.Worker
+	current := false
 	args = exec.OwnArgs(args)
-	tr.Host.Go(func() {
-		caughtUp := tr.link.sweeps.CatchUpWithMap()
-		worker.Do(func() {
-			checked, current = true, caughtUp
-			task.Post()
-		})
+	tr.Offload(tr.Host.Go, func(*resp.Writer) func() {
+		current = tr.link.sweeps.CatchUpWithMap()
+		return nil
 	})
 	tr.ContinueWith(func() bool {
-		if !checked {
-			return false
-		}
 		if tr.Op.MapChecked = true; current {
 			return tr.perform(args)
 		}
