@@ -199,7 +199,7 @@ func (d *decision) runWithLoans(t *partition.Txn, steps func() ([]int, error)) (
 		case moved && !b.standsIn:
 			changes = b.interleave(changes, shiftTimes(made[i], b.aheadMs, 1), makers[i])
 		}
-		if b.onlyReads && len(changes) > 0 {
+		if b.onlyReads && guests.Written(i, made[i]) { // a lender tries no script
 			return errors.New(command.ErrTextNoKey)
 		}
 		debt.Shares[i] = record.Share{Lender: b.partition, Recovery: b.recovery, Epoch: b.loan.Epoch, Loan: b.loan.Index, Changes: changes}

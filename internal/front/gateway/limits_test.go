@@ -139,6 +139,26 @@ func TestALenderAppliesItsOwnUsers(t *testing.T) {
 	}
 }
 
+func TestAnExpiryAtALenderIsNoWriteOfAScripts(t *testing.T) {
+	w := newWorldOf(t, "root all toor\nshop data pw")
+	w.reloadOne(w.machines[1], "root all toor\nshop read pw", func() {})
+	there, home := w.keyAt(w.machines[1], "k"), w.keyAt(w.machines[0], "k")
+	root, c := w.dial().says("AUTH root toor", "+OK"), w.dial().says("AUTH shop pw", "+OK")
+	eval := func(command string) string {
+		return "EVAL redis.call('INCR',KEYS[1])~return(redis.call('" + command + "',KEYS[2])) 2 " + home + " " + there
+	}
+	c.says(eval("HLEN"), ":0")
+	w.Slow(w.machines[1], w.machines[0], 10*ms, 0)
+	for life := 5; life < 80; life += 3 { // some end while the key travels
+		for _, expire := range []string{"PEXPIRE %s %d", "HPEXPIRE %s %d FIELDS 2 a b", "HPEXPIRE %s %d FIELDS 1 a"} {
+			root.says("DEL "+there, ":…", "HSET "+there+" a 1 b 2", ":2", fmt.Sprintf(expire, there, life), "…")
+			c.says(eval("HGETALL"), "*…")
+		}
+		root.says("HSET "+there+" a 1", ":…", fmt.Sprint("HPEXPIRE ", there, " ", life, " FIELDS 1 a"), "*[:1]")
+		c.says(eval("DEL"), "-NOPERM…")
+	}
+}
+
 func TestAUserWhomTheNodesGrantNothingIsToldSo(t *testing.T) {
 	for name, onNodes := range map[string]string{"removed": "", "nothing in common": "shop data pw prefix=other:"} {
 		t.Run(name, func(t *testing.T) {

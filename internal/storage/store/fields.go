@@ -222,7 +222,10 @@ func (tx *Tx) expireFields(p position, key, fields []byte, latest int64) positio
 		ed.Remove(m.Name)
 	}
 	ed.Done()
-	return tx.store.keys.find(p.hash, key)
+	if p = tx.store.keys.find(p.hash, key); tx.IsGuest(key) && !p.value().Exists() {
+		tx.guests.noteEmptied(key)
+	}
+	return p
 }
 
 // dropDeadlines comes before the key at p is replaced or removed.

@@ -139,7 +139,26 @@ func (tx *Tx) Evict(shares [][]byte) {
 type Guests struct {
 	Keys    [][]byte
 	Places  map[string]int
-	AheadMs []int64 // by place
+	AheadMs []int64     // by place
+	emptied map[int]int // by place: the Deletes that have followed the expiry of a hash's last fields
+}
+
+func (g *Guests) noteEmptied(key []byte) {
+	if g.emptied == nil {
+		g.emptied = map[int]int{}
+	}
+	g.emptied[g.Places[string(key)]]++
+}
+
+// Written reports whether a place's share of the changes has more than expiries, which a read makes too.
+func (g *Guests) Written(place int, share []byte) bool {
+	others := 0
+	for c := range record.Changes(share) {
+		if c.Op != record.Expire && c.Op != record.ExpireFields {
+			others++
+		}
+	}
+	return others > g.emptied[place]
 }
 
 // Add adds a key that is not among them.
