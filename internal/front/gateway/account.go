@@ -39,7 +39,6 @@ type account struct {
 	settings     partmap.Settings // only its Partitions
 	queues       []queue          // by partition; nil until a node has given the map
 	allCrossings window
-	heavyMail    window
 
 	probedAt, doubtedAt, doubtsSince host.Instant
 }

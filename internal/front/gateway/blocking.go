@@ -179,7 +179,7 @@ func (p *blockedPop) startWrite() {
 	c, w := p.client, p.client.worker
 	q, kind := c.account.queueFor(p.slot), kindOf(p.slot, c.starting.Write)
 	weight := w.weigh(kind, len(p.command))
-	switch win := q.windowFor(weight, false); {
+	switch win := q.windowFor(weight); {
 	case q.late:
 		c.task.RunBy(min(p.due, w.now.Add(longestPause)))
 	case w.turns.client != c && w.isFull(win):

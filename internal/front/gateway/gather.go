@@ -92,7 +92,7 @@ func (g *gather) begin() {
 		// Only the whole times out. A congested link sends by this time, and must not let later commands' parts pass.
 		p.proto, p.due = g.whole.proto, g.client.worker.now.Add(g.client.worker.cfg.Timeout)
 		if p.weight > 0 {
-			p.queue.windowFor(max(p.weight, g.textBytes), false).add(p.request, p.weight, g.client.worker.now)
+			p.queue.windowFor(max(p.weight, g.textBytes)).add(p.request, p.weight, g.client.worker.now)
 		}
 		p.queue.add(p.request)
 	}

@@ -78,7 +78,7 @@ func (c *client) crossingDestination(st *step, bytes int, writes bool) (*queue, 
 	w := c.worker
 	slot := w.heat.hottest(s.slots)
 	home, weight := c.account.queueFor(slot), w.weighCrossing(&s, kindOf(slot, writes), bytes)
-	win, all, mailing := home.crossingWindow(), c.account.windowOfAll(), home.windowFor(0, true)
+	win, all, mailing := home.crossingWindow(), c.account.windowOfAll(), home.mailWindowFor(0, nil)
 	switch {
 	case home.lacksLender(&s):
 		return nil, nil, weight

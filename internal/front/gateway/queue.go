@@ -363,7 +363,7 @@ func (q *queue) finish(r *request, a *once.Answer) {
 		q.account.excuse(q.account.now.Sub(r.due) + q.account.cfg.Timeout)
 		q.upset = false
 	}
-	if a.Status != once.Mailed || r.window != &q.mailing && r.window != &q.account.heavyMail { // or it has yet to get through
+	if a.Status != once.Mailed || r.window == nil || !r.window.ofMail { // or it has yet to get through
 		q.account.noteAnswer(r, len(reply))
 	}
 	q.remove(r)

@@ -56,7 +56,7 @@ func (c *client) fullQueueOf(st *step) (full *queue, fullWindow *window, total i
 	for i := 1; i+stride <= len(st.args); i += stride {
 		slot := resp.Slot(st.args[i])
 		q, weight := c.account.queueFor(slot), w.weigh(kindOf(slot, st.spec.Write), len(st.args[i+stride-1]))
-		switch win := q.windowFor(max(weight, len(st.text)), false); {
+		switch win := q.windowFor(max(weight, len(st.text))); {
 		case c.waiting.line == &win.line: // so it is refused with that crowd
 			return q, win, weight
 		case full != nil:

@@ -92,12 +92,13 @@ func (c *client) startsBy(q *queue, win *window) host.Instant {
 // destination returns a command's weight, and the queue and window that it must pass, if any.
 func (c *client) destination(st *step) (q *queue, win *window, weight int) {
 	spec, slot, bytes, writes := st.spec, st.slot, len(st.text), st.spec.Write
+	var publications pubsub.Publications
 	switch {
 	case c.account.queues == nil:
 		return nil, nil, requestBytes + bytes
 	case c.multi.Open() && spec.Name == "exec":
 		r := c.multi.request
-		slot, bytes, writes = c.multi.Slot(), len(r.buf), r.verb == once.Write
+		slot, bytes, writes, publications = c.multi.Slot(), len(r.buf), r.verb == once.Write, r.publications
 		if c.crosses(st) {
 			return c.crossingDestination(st, bytes, writes)
 		}
@@ -113,13 +114,16 @@ func (c *client) destination(st *step) (q *queue, win *window, weight int) {
 	}
 	slot = c.anySlot(slot)
 	q, weight = c.account.queueFor(slot), c.worker.weigh(kindOf(slot, writes), bytes)
-	return q, q.windowFor(weight, c.mayMail(st)), weight
+	if c.mayMail(st) {
+		return q, q.mailWindowFor(weight, publications), weight
+	}
+	return q, q.windowFor(weight), weight
 }
 
 // awaitWindow is admit for a command whose window has no room for it.
 func (c *client) awaitWindow(q *queue, win *window, st *step, weight int) verdict {
 	w, timeout := c.worker, c.worker.cfg.Timeout
-	moving := w.now.Sub(win.movedAt) < timeout/4
+	moving := w.now.Sub(win.movedAt) < win.stuckAfter(timeout)
 	until, end := c.startsBy(q, win), expires
 	if moving && w.mayRefuse() && (win.waiting >= w.crowd() || win.queue == nil && w.now.Sub(win.since) >= timeout/2) {
 		until, end = c.dueIn(q).Add(-w.answerTime()), overloads

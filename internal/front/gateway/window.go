@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/platform/host"
 )
 
@@ -16,8 +17,8 @@ import (
 // share their link's. So do light ones while it is congested, since hundreds of queues' windows add up to too much.
 //
 // A transaction or script that may publish is not over until its messages are posted, and counts for that long. Those have
-// a window of their own, so that a channel's home which is slow or out holds up no other command. The heavy ones of all
-// partitions share one, since their messages may all go to one node.
+// a window of their own, so that a channel's home which is slow or out holds up no other command. The heavy ones have one
+// for each pair of nodes, that of the keys and that of the channel, so that they too wait only for nodes which they need.
 
 const (
 	heavyWeight = 32 << 10
@@ -63,22 +64,38 @@ type window struct {
 	queue   *queue       // nil for a link's
 	// ofAll says that it is an account's, for the crossings of all homes (pacing.go).
 	ofAll  bool
+	ofMail bool // its requests count until their messages are posted
+	nodes  int  // if it is for a pair of them: how many there are
 	opened bool // it is among its worker's
 }
 
-func (q *queue) windowFor(weight int, mayPublish bool) *window {
-	win := &q.light
-	switch {
-	case weight >= heavyWeight && mayPublish:
-		return &q.account.heavyMail
-	case weight >= heavyWeight:
-		return &q.link.heavy
-	case mayPublish:
-		win = &q.mailing
-	case q.link.congested:
+func (q *queue) windowFor(weight int) *window {
+	if weight >= heavyWeight || q.link.congested {
 		return &q.link.heavy
 	}
-	win.queue = q
+	q.light.queue = q
+	return &q.light
+}
+
+// mailWindowFor is windowFor for a request that may publish.
+func (q *queue) mailWindowFor(weight int, publications pubsub.Publications) *window {
+	if weight < heavyWeight {
+		q.mailing.queue, q.mailing.ofMail = q, true
+		return &q.mailing
+	}
+	l, home := q.link, ""
+	if slot, known := publications.FirstHome(); known {
+		home = q.account.queueFor(slot).link.addr
+	}
+	if l.heavyMail == nil {
+		l.heavyMail = map[string]*window{}
+	}
+	win := l.heavyMail[home]
+	if win == nil {
+		win = &window{ofMail: true}
+		l.heavyMail[home] = win
+	}
+	win.nodes = len(q.account.links)
 	return win
 }
 
@@ -88,7 +105,9 @@ func (w *worker) sizeOf(win *window) int {
 	least, most := leastLight, mostLight
 	switch {
 	case win.ofAll:
-		return min(leastOfAllCrossings+3*w.lately(&win.line)/2, mostHeavy) // less, since a take-back queues too
+		return min(leastOfAllCrossings+3*w.lately(&win.line), mostHeavy) // less, since a take-back queues too
+	case win.nodes > 0: // all pairs together get about as much as a link, though each may overshoot by a request
+		return min(leastHeavy/(win.nodes*win.nodes)+1+w.lately(&win.line), mostHeavy)
 	case win.queue == nil:
 		least, most = leastHeavy, mostHeavy
 	case win.ofCrossings():
@@ -106,12 +125,24 @@ func (w *worker) sizeOf(win *window) int {
 	return min(least+2*w.lately(&win.line), most)
 }
 
+// stuckAfter is how long a window may go without an answer before that is taken for an outage.
+func (win *window) stuckAfter(timeout time.Duration) time.Duration {
+	if win.nodes > 0 { // each of the two saves it in turn
+		return timeout / 2
+	}
+	return timeout / 4
+}
+
 // isFull reports whether a newcomer has to wait.
 func (w *worker) isFull(win *window) bool { return win.waiting > 0 || !w.hasRoomIn(win) }
 
 // load counts a request against its window.
 func (q *queue) load(r *request, weight int) {
-	q.windowFor(weight, r.mayPublish).add(r, weight, q.account.now)
+	if r.mayPublish {
+		q.mailWindowFor(weight, r.publications).add(r, weight, q.account.now)
+	} else {
+		q.windowFor(weight).add(r, weight, q.account.now)
+	}
 }
 
 func (win *window) add(r *request, weight int, now host.Instant) {

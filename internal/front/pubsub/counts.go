@@ -1,6 +1,8 @@
 package pubsub
 
 import (
+	"math"
+
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/storage/record"
@@ -34,6 +36,18 @@ func (p *Publications) Note(place int, spec *command.Spec, args [][]byte) {
 		*p = Publications{}
 	}
 	(*p)[place] = topicOf(command.MessageOf(args))
+}
+
+// FirstHome returns the slot of the first one's home, if there is any.
+func (p Publications) FirstHome() (slot int, ok bool) {
+	if len(p) == 0 {
+		return 0, false
+	}
+	first := math.MaxInt
+	for place := range p {
+		first = min(first, place)
+	}
+	return Home(p[first].Kind == Shard, []byte(p[first].Name)), true
 }
 
 func topicOf(m record.Message) Topic { return Topic{KindOf(m.Sharded), string(m.Channel)} }
