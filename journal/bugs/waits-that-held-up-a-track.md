@@ -16,7 +16,7 @@ and all behind it, on the node past the gateway's timeout.
 | Memory | After 100 ms. The track keeps its place in line, or direct clients would always be ahead of it. |
 | A thread, a loan, a long command | As before |
 | Anything else: a pause, a disk or replica that is behind, large records, owed expiries, room for an id, listeners, a turn on the keys | After 400 ms |
-| A sweep's thread; the controller's map, for `FLUSHALL` | Likewise. These used to wait on another thread, where the track could not end them. |
+| A sweep's thread | Likewise. It used to wait on another thread, where the track could not end it. `FLUSHALL`'s check of the map [still does](flushall-lost-its-check.md). |
 
 Three stay. A script that waits for its own earlier sending, and a sweep that waits for what it has seen to be saved, have
 run. Nothing could pass a request whose partition is changing roles, and it is refused after a second.
