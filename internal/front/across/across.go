@@ -49,6 +49,7 @@ import (
 type Office struct {
 	env    *exec.Env
 	worker *exec.Worker
+	lead   *AgeLead
 	idle   []*runner
 
 	wires   map[partmap.NodeID]*wire
@@ -63,8 +64,8 @@ type Office struct {
 }
 
 // NewOffice returns a worker's.
-func NewOffice(env *exec.Env, w *exec.Worker) *Office {
-	o := &Office{env: env, worker: w, wires: map[partmap.NodeID]*wire{}, resting: map[*loop.Task]uint64{}, looks: map[lookName]*looking{}}
+func NewOffice(env *exec.Env, w *exec.Worker, lead *AgeLead) *Office {
+	o := &Office{env: env, worker: w, lead: lead, wires: map[partmap.NodeID]*wire{}, resting: map[*loop.Task]uint64{}, looks: map[lookName]*looking{}}
 	o.news = w.NewTask(o.followMap)
 	o.clerk.init(o)
 	return o

@@ -86,7 +86,7 @@ func (o *Office) Run(req *Request) {
 	r := o.newRunner()
 	r.copy, r.Client, r.Call.Client, r.Out.Proto = req.Copy, req.Client, req.Client, req.Proto
 	t := &transaction{runner: r, req: req, patience: firstPatience}
-	t.age = uint64(o.env.ClockUs(r.began))<<8 | r.Host.Random()&0xff
+	t.age = o.newAge(r.began)
 	r.place.Age, r.mayGoBack, r.running = t.age, true, req.Running
 	if t.makePlan(); t.reads() {
 		t.looksLeft = maxLooks

@@ -139,7 +139,8 @@ func (l *lending) prepare(f *record.Fields, part exec.Part) (ok bool) {
 	first, _ := l.Env.Keeper().Env.Settings.SlotsOf(l.copy.ID())
 	l.job = exec.Job{Steps: l.tried, Exec: len(l.tried) > 0, Slot: first, Access: l.Client.Access, Part: part}
 	l.Out.Proto = l.proto
-	l.place.Age, l.mayGoBack = l.age, true
+	l.takeAge(l.age)
+	l.mayGoBack = true
 	return true
 }
 

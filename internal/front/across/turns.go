@@ -93,7 +93,7 @@ func (s service) stake(f *record.Fields) step {
 	if f.Err != nil || int(stake.Attempt.Home) >= len(s.Env.Map().Entries) {
 		return func() bool { return s.refuse(errMalformed) }
 	}
-	s.place.Age = stake.Age
+	s.takeAge(stake.Age)
 	return func() (done bool) {
 		var o ledger.Obstacle
 		now, due := s.Request.Now, s.began.Add(renewalTime)

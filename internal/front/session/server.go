@@ -102,6 +102,7 @@ func NewServer(n exec.Node, cfg Config) *Server {
 	s.feeds, s.sweeps = feed.NewService(len(cfg.Workers), s.users), sweep.NewService(s.Env)
 	s.Reconfigure(cfg.MaxConnections, cfg.IdleTimeout)
 	s.Topology().TLS, s.gateways = cfg.TLS, map[uint64]gatewayReport{}
+	ageLead := new(across.AgeLead)
 	for _, l := range cfg.Workers {
 		w := &worker{Worker: exec.NewWorker(l), host: cfg.Host}
 		w.turn = l.NewTask(w.takeTurn)
@@ -110,7 +111,7 @@ func NewServer(n exec.Node, cfg Config) *Server {
 		w.turnover.Init(l)
 		w.answerTurn = l.NewTask(w.answerSome)
 		w.audience = audience{task: l.NewTask(func() { s.announce(w) }), actives: map[uint64]*session{}, failovers: map[uint64]*session{}}
-		w.office = across.NewOffice(s.Env, w.Worker)
+		w.office = across.NewOffice(s.Env, w.Worker, ageLead)
 		s.workers = append(s.workers, w)
 	}
 	s.Scheduler = scheduler.New(cfg.Host, len(cfg.Workers), s.writeTimes)
