@@ -125,7 +125,7 @@ func (g *precedence) addStep(p *partition, s step, writer *call, keys []string, 
 			// The gap may have had only other keys, so the next writer may be a crossing that took effect before it.
 			m = g.add(vertex{kind: ofGap, partition: int32(p.id), number: s.seq, by: forever})
 		case s.gap: // whose changes were at different moments
-			m = g.add(vertex{kind: ofGap, partition: int32(p.id), number: s.seq, from: s.notBefore, by: forever})
+			m = g.add(vertex{kind: ofGap, partition: int32(p.id), number: s.seq, from: p.earliestIn(s, key), by: forever})
 		case m != noMoment:
 		case writer != nil && s.expired == "":
 			m = g.of(writer)
@@ -140,6 +140,24 @@ func (g *precedence) addStep(p *partition, s step, writer *call, keys []string, 
 		}
 		versions[key] = append(versions[key], version{state.get(key), m, s.gap, max(g.at(m).from, s.notBefore), s.expired != "", s.unlogged, s.timeMs})
 	}
+}
+
+// earliestIn returns when a gap's first change of a key can have taken effect. That is before the gap began only for a
+// crossing's part, which a lender logs after its home has committed it.
+func (p *partition) earliestIn(gap step, key string) int64 {
+	from := gap.notBefore
+	for _, c := range p.groups[Tag(key)] {
+		open := c.Fate == doubtful || c.Fate == answered && c.got >= gap.notBefore
+		if !c.Crosses || c.Mark == "" || c.sent >= from || !open {
+			continue
+		}
+		shown := p.marks[c.Mark]
+		elsewhere := shown != nil && (shown.Seq > 0 || shown.first != gap.first)
+		if !elsewhere && slices.ContainsFunc(cellsOf(c), func(written cell) bool { return written.key == key }) {
+			from = c.sent
+		}
+	}
+	return from
 }
 
 // keyUse is what a call did with one key.

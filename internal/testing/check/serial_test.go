@@ -47,3 +47,43 @@ func TestAPartMayFollowALaterGapThatLeftItsKeyAlone(t *testing.T) {
 		})
 	}
 }
+
+// A lender may log its part in a gap that began after the home's part had been seen. A due key's expiry comes with it.
+func TestAPartMayBeInALaterGap(t *testing.T) {
+	start := []any{branch1, int64(0)}
+	event := func(kind string, payload any) []any { return []any{int64(0), kind, branch1, int64(3), payload} }
+	home := changes(branch1, 1, "put", "a", "<1/0>", 0, 5)
+	home[0].([]any)[0] = int64(1)
+	record := func(left string, more ...check.Event) []check.Event {
+		put := []any{int64(0), "put", "b", "string", left, int64(0), int64(0), int64(1)}
+		return twoPartitions(append(more,
+			callAt("y", 20, "CHANGES.OPEN 1 START", opened(1, 0, start)),
+			callAt("y", 40, "CHANGES.OPEN 0 START", opened(1, 0, start)),
+			with(alone(2, 50, 5, "SET b <2> PX 10", "OK"), func(e *check.Event) { e.Mark = "<2>" }),
+			callAt("y", 60, "CHANGES.READ", changes(branch1, 1, "put", "b", "<2>", 62, 52)),
+			callAt("y", 200, "CHANGES.READ", home),
+			callAt("y", 300, "CHANGES.LOG 0", opened(1, 1, start)),
+			callAt("y", 500, "CHANGES.OPEN 0 SNAPSHOT", opened(1, 3, start)),
+			callAt("y", 520, "CHANGES.READ", []any{event("snapshot-begin", nil), event("snapshot", []any{put}), event("snapshot-end", nil)}),
+			callAt("y", 6000, "CHANGES.LOG 0", opened(1, 3, start)),
+			callAt("y", 6020, "CHANGES.LOG 1", opened(1, 1, start)),
+		)...)
+	}
+	for name, c := range map[string]struct {
+		events []check.Event
+		want   []check.Rule
+	}{
+		"it finds the key expired": {record("<1/1>", across(1, 100, 300, "SET a <1/0>, GET b, SET b <1/1>", []any{"OK", nil, "OK"})), nil},
+		"it reads a plain write of the gap": {record("<3>",
+			across(1, 100, 300, "SET a <1/0>, GET b", []any{"OK", "<3>"}),
+			with(alone(3, 350, 10, "SET b <3>", "OK"), func(e *check.Event) { e.Mark = "<3>" }),
+		), []check.Rule{check.RuleSerial}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			report := checkBothWays(t, c.events)
+			if got := slices.Sorted(maps.Keys(report.Counts)); !slices.Equal(got, c.want) || report.Gaps != 1 {
+				t.Errorf("want %q and one gap, got:\n%v", c.want, report)
+			}
+		})
+	}
+}
