@@ -12,6 +12,7 @@ package agent
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -167,7 +168,11 @@ func (a *Agent) sinceSaveMs() int64 {
 
 // timeBetween returns how far the stopwatches have come between two showings, by the one that says most. It is widened
 // for drift only downwards, since a late deadline does less harm than an early one.
+//
+// If the later showing has the older reading, a pause of that stopwatch between the two passes for time. So such a one
+// proves nothing if another contradicts it.
 func timeBetween(earlier, later []clockfile.Stopwatch) (best partition.Span, known bool) {
+	mayOverstate, shortest := false, partition.Span{ToMs: math.MaxInt64}
 	for _, then := range earlier {
 		i, found := slices.BinarySearchFunc(later, then.Boot, func(w clockfile.Stopwatch, boot uint64) int { return cmp.Compare(w.Boot, boot) })
 		if !found {
@@ -178,8 +183,14 @@ func timeBetween(earlier, later []clockfile.Stopwatch) (best partition.Span, kno
 		driftMs := (max(apartMs, -apartMs) + then.AgeMs) / driftRatio
 		s := partition.Span{FromMs: now.Ms - then.Ms - then.TripMs - driftMs, ToMs: now.Ms + now.TripMs - then.Ms}
 		if !known || s.ToMs-s.FromMs < best.ToMs-best.FromMs {
-			best, known = s, true
+			best, known, mayOverstate = s, true, apartMs <= 0
 		}
+		if mostMs := s.ToMs + driftMs + now.AgeMs/driftRatio; mostMs < shortest.ToMs {
+			shortest = partition.Span{FromMs: s.FromMs, ToMs: mostMs}
+		}
+	}
+	if mayOverstate && best.FromMs > shortest.ToMs {
+		best.FromMs = shortest.FromMs
 	}
 	return best, known
 }
