@@ -201,6 +201,8 @@ func TestImportReplacesNothingWithASourceThatHasLostAllItsKeysSinceItWasAsked(t 
 		if name != "slot" {
 			s := m.source()
 			c, url = s.client, s.url
+		} else if *redisProgram != "valkey-server" { // Redis lacks that command
+			continue
 		}
 		m.do(c, "SET "+cart+" 1", "CONFIG SET repl-diskless-sync-delay 600")
 		m.do(app, "SET "+cart+" 1")

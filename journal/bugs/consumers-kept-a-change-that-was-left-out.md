@@ -10,6 +10,6 @@
 
 **Test.** `TestAConsumerOfAChangeThatWasLeftOutGetsOneSnapshot`.
 
-**What remains.** A copy knows only while it has met the record since it started. So one that was refilled, or has restarted from a later snapshot, lets such a consumer go on, as `TestKnownIssueACopyForgetsThatAChangeWasLeftOut` shows. The recovery's branch record would have to say so, which needs a new format level. To do this after every forced recovery would give up history that is sound.
+**What remains.** A copy knows only while it has met the record since it started. So one that was refilled, or has restarted from a later snapshot, lets such a consumer go on. That is by reading: a case with one snapshot and a restart did not show it. The recovery's branch record would have to say so, which needs a new format level. To do this after every forced recovery would give up history that is sound.
 
 **Cost.** Those consumers get the effect of their unread changes from before the recovery, and not the changes.

@@ -6,7 +6,6 @@ import (
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/replica/admit"
 	"example.com/baton/internal/replica/partition"
-	"example.com/baton/internal/testing/known"
 )
 
 // startWithMisfit saves a record that fits only the keys in a's memory, and some writes after it.
@@ -81,14 +80,4 @@ func TestAConsumerOfAChangeThatWasLeftOutGetsOneSnapshot(t *testing.T) {
 	s := must(a.OpenSnapshot(a.disk(), had.Epoch))
 	defer s.Close()
 	want(k, "another", a.open(partition.StreamRequest{Branch: s.Branches.At(s.Index), Seq: s.Seq}).Snapshot, false)
-}
-
-func TestKnownIssueACopyForgetsThatAChangeWasLeftOut(t *testing.T) {
-	k, a, b, c, at := mendLog(t)
-	want(k, "a snapshot", a.keeper.Snapshot(a.Copy), nil)
-	a.restart()
-	k.epoch(partmap.Recovery, set(a, b, c))
-	k.wait(10 * outwait)
-	k.settle(a, b, c)
-	known.Issue(t, !a.open(at).Snapshot, "a consumer that comes back now keeps the change")
 }
