@@ -138,6 +138,9 @@ func (s *session) keepsSlots() bool {
 
 // readRest takes in what has come behind the present request.
 func (s *session) readRest() {
+	if s.Request.Now.Sub(s.rhythm.sentAt) >= gapTime { // or a long round of the loop would pass for the client's pause
+		s.Socket.Recheck()
+	}
 	had := s.Socket.Buffered()
 	for more := true; more && s.Socket.Buffered() <= foresightBytes; {
 		more = s.readAhead()

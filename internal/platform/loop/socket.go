@@ -185,6 +185,9 @@ func (s *Socket) Unread() bool { return len(s.ahead) > 0 || s.Arriving() }
 // Arriving reports whether ReadAhead may find more.
 func (s *Socket) Arriving() bool { return s.readable && s.aheadErr == nil }
 
+// Recheck has the next read ask the kernel, since input may have come after the loop's last poll.
+func (s *Socket) Recheck() { s.readable = true }
+
 // Ended reports whether ReadAhead has come to the end of the input, or to an error.
 func (s *Socket) Ended() bool { return s.aheadErr != nil }
 
