@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha1" //nolint:gosec // Redis names scripts by it
 	"encoding/hex"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -161,7 +162,7 @@ func (k *checker) checkRelayed(c *call) {
 	}
 	wellSince := func(t int64) bool { return k.report.Timed && !k.faults.touched(c.Node, t, c.got) }
 	// Neither a lost id nor a write that fails in one of its slots has to wait.
-	timedOut := code == "UNAVAILABLE" || code == "UNKNOWN" && k.lossEnded == 0 && !spansSlots(c)
+	timedOut := code == "UNAVAILABLE" || code == "UNKNOWN" && k.lossEnded == 0 && !spansSlots(c) && !flushedInPart(c)
 	patience := timeout + blocksFor(c)
 	took := c.Got - until
 	owed := blocksFor(c) > 0 && took > allowed && !calm && code != "UNAVAILABLE" && k.mayBeLate(c, max(c.Sent, before.Popped), until, allowed)
@@ -213,4 +214,9 @@ func scriptOf(args []string) string {
 		return sources[args[1]]
 	}
 	return ""
+}
+
+// flushedInPart reports a flush that some partition refused. It names no keys, yet is a write across slots.
+func flushedInPart(c *call) bool {
+	return sweeps(c) && strings.Contains(fmt.Sprint(c.Reply), "in only some of its slots")
 }
