@@ -218,5 +218,5 @@ func scriptOf(args []string) string {
 
 // flushedInPart reports a flush that some partition refused. It names no keys, yet is a write across slots.
 func flushedInPart(c *call) bool {
-	return strings.HasPrefix(c.Commands[0][0], "FLUSH") && strings.Contains(fmt.Sprint(c.Reply), "in only some of its slots")
+	return flushes(c) && strings.Contains(fmt.Sprint(c.Reply), "in only some of its slots")
 }
