@@ -71,6 +71,9 @@ func (r resumption) believed(byWalls time.Duration, skewMs, loggedMs int64) time
 	if r.last == nil || r.last.SkewMs != skewMs {
 		return safe
 	}
+	if byWalls-safe <= inStep {
+		safe = byWalls // or each restart would lose another message's delay
+	}
 	return max(safe, r.offset-millis(max(loggedMs-r.last.ClockMs, 0))/slewRatio)
 }
 
@@ -99,7 +102,7 @@ func (a *Agent) startClock(offset time.Duration, from []partmap.NodeID, now host
 	drift := (a.Timing.ClockSave + 2*a.Timing.RestBeat) / driftRatio // between the readings and the stop
 	for _, c := range t.Clocks {
 		if of := (partmap.Member{Node: partmap.NodeID(c.Node), Boot: partmap.BootID(c.Boot)}); a.authors[of] || len(a.unloaded) > 0 {
-			reading := partition.Reading{Offset: own + millis(c.AheadMs) - drift, Trip: millis(c.TripMs) + 2*drift, Taken: a.Since}
+			reading := partition.Reading{Offset: own + millis(c.AheadMs), Trip: millis(c.TripMs), Taken: a.Since, Drift: drift}
 			a.earlier = append(a.earlier, peerClock{of, reading})
 		}
 	}

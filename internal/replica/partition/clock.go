@@ -14,6 +14,8 @@ import (
 const (
 	// mostLagMs is how far a new active's time may start behind its predecessor's. Keys can expire that much late.
 	mostLagMs = 250
+	// inStepMs is how far apart two clocks may be and count as in step.
+	inStepMs = 10
 	// A lag shrinks by one millisecond in every lagRatio.
 	lagRatio = 200
 	// mostToldMs is how far ahead another partition's TIME may be and still count. This one's stands nearly still that long.
@@ -45,6 +47,7 @@ type Reading struct {
 	Offset time.Duration // from this node's Instants, at least
 	Trip   time.Duration // by which it may be more
 	Taken  host.Instant
+	Drift  time.Duration // by which that clock may have moved either way before it stopped, if it was read in an earlier run
 }
 
 // outdates reports that a reading is later than another, and contradicts it. Nodes that shared no partition have had no
@@ -71,7 +74,7 @@ func (f *Intake) readClock(m *Message, now host.Instant) {
 	if m.Kind == Append {
 		c.clock.heardMs, c.clock.heardAt = c.log.TimeMs, now
 	} else if f.reading == (Reading{}) && len(m.Body) == 16 && le.Uint64(m.Body) != 0 { // the answer to its first Position
-		f.reading = Reading{time.Duration(le.Uint64(m.Body))*time.Millisecond - time.Duration(now), now.Sub(f.began), now}
+		f.reading = Reading{Offset: time.Duration(le.Uint64(m.Body))*time.Millisecond - time.Duration(now), Trip: now.Sub(f.began), Taken: now}
 		f.inlet.noteReading(f.reading)
 		sentMs := int64(le.Uint64(m.Body[8:]))
 		c.hearPresent(Span{sentMs, sentMs + f.reading.Trip.Milliseconds()}, now)
@@ -103,9 +106,18 @@ func (c *Copy) predecessorsClock(t *Tick) (_ Span, known bool) {
 	heard, known := t.Clock(from)
 	told := from == k.from && k.reading != (Reading{})
 	if known && (!told || !k.reading.outdates(heard)) {
-		return heard.At(t.Now), true
+		return c.allowForDrift(heard.At(t.Now), heard.Drift.Milliseconds(), t.NowMs), true
 	}
 	return k.reading.At(t.Now), told
+}
+
+// allowForDrift widens the times of a clock. That adds to the lag at each restart, so if the clock was in step with
+// this node's, it gets only what is left of mostLagMs. This node's may itself be inStepMs late.
+func (c *Copy) allowForDrift(theirs Span, driftMs, nodeMs int64) Span {
+	if behind := nodeMs - theirs.FromMs; behind >= -inStepMs && nodeMs-theirs.ToMs <= inStepMs {
+		driftMs = min(driftMs, max(mostLagMs-inStepMs-behind-lagAt(c.log.Branch.LevelMs, theirs.FromMs), 0))
+	}
+	return Span{theirs.FromMs - driftMs, theirs.ToMs + driftMs}
 }
 
 // takeOver sets a new active's time. If the log is far ahead of the node's clock, time counts on from the log's end.
@@ -151,7 +163,6 @@ func (t *Txn) LagMs() int64 { return t.copy.clock.lag(t.began) }
 // shown it. While the nodes' clocks are in step, that is at most mostLagMs, however many actives there have been.
 // A reading with a slow round trip cannot show that they are, so it allows more, or a life could end early.
 func (c *Copy) lagBounds(t *Tick, theirs Span, known bool) (least, guess, most int64) {
-	const inStepMs = 10
 	if !known && t.Clock != nil && c.heardAsMember() { // at level 3, the record may be all that a node has just after its start
 		return math.MinInt64, 0, math.MaxInt64
 	}

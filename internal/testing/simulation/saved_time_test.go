@@ -55,6 +55,22 @@ func TestARestartOfAllKeepsLifetimesHoweverFarClocksHaveDrifted(t *testing.T) {
 	}
 }
 
+func TestRestartsOfAllDoNotAddUpInALifetime(t *testing.T) {
+	underSeeds(t, "one clock", 3, func(t *testing.T, r *run) {
+		onThree(t, r, func(c *cluster) {
+			c.setRates(1)
+			c.expect(c.pass(time.Minute)) // for the clocks to get in step
+			c.keepsLife(func() {
+				for range 40 {
+					c.crash("fault: kill of all", false, c.inService()...)
+					c.heal()
+					c.expect(c.settle())
+				}
+			})
+		})
+	})
+}
+
 // The machines stay up, so their kernels have measured the stop. The second restart has only the wall clocks and the skew.
 func TestClocksSetWhileOnlyTheProgramsAreStoppedChangeNoLife(t *testing.T) {
 	for _, by := range []time.Duration{time.Minute, 900 * ms, -900 * ms, -time.Hour} {
