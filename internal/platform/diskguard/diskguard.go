@@ -49,6 +49,9 @@ var ErrHung = errors.New("the disk does not answer")
 // Guard is a Host whose Disk is guarded. Reads wait without limit until Arm, since loading has no deadline.
 type Guard struct {
 	host.Host
+	// MakeRoom, if set, is called while the disk is too full to overwrite a file.
+	MakeRoom func()
+
 	log     *slog.Logger
 	fail    func(error)
 	stopped func() bool
@@ -269,6 +272,9 @@ func (w *writer) WriteAt(p []byte, offset int64) (int, error) {
 		n, err := w.File.WriteAt(p, offset)
 		if !errors.Is(err, syscall.ENOSPC) || w.guard.stopped() || offset+int64(len(p)) > w.reserved.Load() {
 			return n, err
+		}
+		if w.guard.MakeRoom != nil {
+			w.guard.MakeRoom()
 		}
 		if first {
 			w.guard.log.Error("the disk is too full to overwrite a file, so waiting for room", "file", w.name)

@@ -198,6 +198,9 @@ func (w *writer) WriteAt(b []byte, offset int64) (n int, err error) {
 			return n, err
 		}
 		if _, err := w.of(e.Tract).WriteAt(b[n:n+int(e.Bytes)], e.Offset); err != nil {
+			if errors.Is(err, syscall.ENOSPC) {
+				w.pool.yield()
+			}
 			return n, err
 		}
 		n += int(e.Bytes)

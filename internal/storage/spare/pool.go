@@ -9,6 +9,9 @@
 // becomes one more tract. Its bytes are zeroed once its last reader has gone. Lodged files move out, and surplus tracts
 // are removed, when the disk has room again (tend.go).
 //
+// A file system that copies on write needs free room even to overwrite a tract, so there the pool can lend nothing once the
+// disk is full. It then yields its room: it frees it, though another program may get it first.
+//
 // See journal/bugs/overdue-on-a-full-disk.md for the designs that lost.
 package spare
 
@@ -42,6 +45,7 @@ type Pool struct {
 	others  []*lodger
 	readers map[string]*readers // of ordinary files
 	target  int64               // the free room that the pool should have
+	yielded bool                // its free room, until the disk has plenty again; under busy
 }
 
 // tract is one of the pool's files.

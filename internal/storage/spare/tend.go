@@ -25,6 +25,12 @@ const (
 func (p *Pool) Hold(target, slack int64) error {
 	p.enter()
 	defer p.leave()
+	if p.yielded {
+		free, _, err := p.Space()
+		if p.yielded = err != nil || free < 2*(target+slack); p.yielded {
+			target = 0
+		}
+	}
 	p.target = target
 	if err := p.shrink(); err != nil || p.Free() >= target {
 		return err
@@ -45,6 +51,18 @@ func (p *Pool) Hold(target, slack int64) error {
 		more, err = more-step, p.grow(t, step)
 	}
 	return err
+}
+
+// Yield frees the pool's room, since the disk was too full to overwrite a file. Any thread may call it.
+func (p *Pool) Yield() {
+	p.enter()
+	defer p.leave()
+	p.yield()
+}
+
+func (p *Pool) yield() {
+	p.yielded, p.target = true, 0
+	_ = p.shrink() // Hold tries again, and reports a failure
 }
 
 func (p *Pool) grow(t *tract, by int64) error {
