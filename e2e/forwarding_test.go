@@ -32,6 +32,7 @@ func forwardAScript(t *testing.T, options testcluster.Options, prepare func(*tes
 	conn.Want("+OK", "WATCH", "shop:{a}") // so that it is not redirected
 	succeeds(c.RunCLI(t.Context(), "move", "0", c.Node(1).Name))(t)
 	conn.Want(":1", "EVAL", "return redis.call('INCR', KEYS[1])", "1", "shop:{a}")
+	conn.Want(":7", "EVALSHA", conn.Call("SCRIPT", "LOAD", "return 7").Text, "1", "shop:{a}")
 	if r := conn.Call("EVAL", "return redis.call('INCR', 'bank:{a}')", "1", "shop:{a}"); !strings.Contains(r.Text, "NOPERM") {
 		t.Errorf("a script that goes beyond its user's keys gave %s", r)
 	}

@@ -21,7 +21,12 @@ import (
 
 // crash kills a supervised gateway, once it is old enough for that to be hidden, and waits for the next.
 func crash(t *testing.T, g *testcluster.Gateway, meanwhile func()) {
-	app := steadfast(t, redis.Options{Addr: g.Addr})
+	crashAs(t, g, redis.Options{Addr: g.Addr}, meanwhile)
+}
+
+// crashAs is crash for a gateway that wants a login.
+func crashAs(t *testing.T, g *testcluster.Gateway, login redis.Options, meanwhile func()) {
+	app := steadfast(t, login)
 	app.BLPop(t.Context(), time.Second, "nothing")
 	starts, pid := timesLogged(t, g, serve.GatewayListening), app.InfoMap(t.Context(), "server").Item("Server", "process_id")
 	noError(t, app.Close())

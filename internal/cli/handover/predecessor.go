@@ -21,7 +21,7 @@ const releaseTime = time.Second
 // Predecessor is the gateway that this process takes over from.
 type Predecessor struct {
 	wire     wire
-	scripts  [][]byte
+	scripts  []*message
 	briefing *gateway.Briefing
 
 	releases sync.Map // of channels for the answers, by member
@@ -72,7 +72,7 @@ func (p *Predecessor) greet(ports *Ports) error {
 		case m.Port != nil:
 			ports.hold(m.Port.Role, m.Port.Addr, socket)
 		case m.Script != nil:
-			p.scripts = append(p.scripts, m.Script)
+			p.scripts = append(p.scripts, m)
 		default:
 			p.briefing = m.Briefing
 		}
@@ -82,14 +82,18 @@ func (p *Predecessor) greet(ports *Ports) error {
 
 // Prepare gets g ready, and then tells the predecessor so. Plaintext says that g serves connections that have no TLS.
 func (p *Predecessor) Prepare(g *gateway.Gateway, plaintext bool) error {
-	for _, source := range p.scripts {
-		_, _ = g.Scripts().Load(source) // its client gets the error, when it sends the source again
+	for _, m := range p.scripts {
+		loadScript(g, m)
 	}
 	if err := g.Prepare(p.briefing); err != nil {
 		return err
 	}
 	p.scripts, p.briefing = nil, nil
 	return p.wire.say(&message{Ready: &ready{Plaintext: plaintext, Tickets: true}})
+}
+
+func loadScript(g *gateway.Gateway, m *message) {
+	_, _ = g.Scripts().For(m.Owner).Load(m.Script) // its client gets the error, when it sends the source again
 }
 
 // TakeOver gives g the connections as they come, until Close. The channel yields nil once the ports are g's alone, or
@@ -140,7 +144,7 @@ func (p *Predecessor) hear(g *gateway.Gateway, w *wire, decide func(error)) erro
 			p.follow(g, &wire{UnixConn: conn}, func(error) {})
 		}
 	case m.Script != nil:
-		_, _ = g.Scripts().Load(m.Script)
+		loadScript(g, m)
 	case m.Refusal != "":
 		decide(errors.New(m.Refusal))
 	case m.Retired:

@@ -11,6 +11,7 @@ import (
 
 	"example.com/baton/client"
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/script"
 	"example.com/baton/internal/platform/system"
 )
 
@@ -39,9 +40,9 @@ func (k *Keeper) Salvage(ctx context.Context, g *gateway.Gateway, nodes Nodes) (
 		return 0, len(k.left.held) - 1, err
 	}
 	defer unmap()
-	for _, source := range trails.Scripts() {
-		if s, err := g.Scripts().Load(source); err == nil {
-			k.KeepScript(s.SHA1, source)
+	for _, left := range trails.Scripts() {
+		if s, err := g.Scripts().For(script.Owner(left.Owner)).Load(left.Source); err == nil {
+			k.KeepScript(left.Owner, s.SHA1, s.Source)
 		}
 	}
 	var orphans []orphan

@@ -38,7 +38,7 @@ type Successor struct {
 	gateway   *gateway.Gateway
 	plaintext bool
 	tickets   bool
-	scripts   map[string]bool // that it has been sent
+	scripts   map[string]bool // that it has been sent, by hash and owner
 	patience  *time.Timer
 	lost      atomic.Bool // it has gone since this gateway retired
 
@@ -96,11 +96,12 @@ func (s *Successor) brief(ports *Ports) error {
 
 func (s *Successor) sendScripts() error {
 	for script := range s.gateway.Scripts().All() {
-		if s.scripts[script.SHA1] {
+		key := script.SHA1 + string(script.Owner)
+		if s.scripts[key] {
 			continue
 		}
-		s.scripts[script.SHA1] = true
-		if err := s.wire.say(&message{Script: script.Source}); err != nil {
+		s.scripts[key] = true
+		if err := s.wire.say(&message{Script: script.Source, Owner: script.Owner}); err != nil {
 			return err
 		}
 	}

@@ -29,6 +29,7 @@ import (
 
 	"example.com/baton/changes"
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/script"
 	"example.com/baton/internal/platform/system"
 )
 
@@ -51,6 +52,7 @@ type message struct {
 
 	Port     *port             `cbor:",omitempty"`
 	Script   []byte            `cbor:",omitempty"`
+	Owner    script.Owner      `cbor:",omitempty"` // of the Script, beside which it is set
 	Briefing *gateway.Briefing `cbor:",omitempty"`
 	Ready    *ready            `cbor:",omitempty"`
 

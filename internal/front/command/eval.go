@@ -58,7 +58,7 @@ const (
 // Either it writes the reply and returns nil, or it writes nothing and returns one of the
 // reasons above, one of Perform's, or b.OutOfDisk. A script that fails by its own error keeps its earlier writes.
 func RunScript(c *Call, b Budget) error {
-	spec, cache := byName.find(c.Args[0]), c.Server.Scripts()
+	spec, cache := byName.find(c.Args[0]), c.scripts()
 	var s *script.Script
 	if spec.Name == "evalsha" || spec.Name == "evalsha_ro" {
 		if s = cache.Find(c.Args[1]); s == nil {
@@ -69,7 +69,7 @@ func RunScript(c *Call, b Budget) error {
 		if b.Steps -= min(len(c.Args[1]), script.MaxSourceBytes) * stepsPerSourceByte; b.Steps <= 0 || b.Locked {
 			return ErrOverBudget
 		}
-		if s = c.loadScript(c.Args[1]); s == nil {
+		if s = c.loadScript(cache, c.Args[1]); s == nil {
 			return nil
 		}
 	}
@@ -218,9 +218,11 @@ func (h *scriptHost) admit(args [][]byte) (*Spec, string) {
 	return s, h.call.Client.permit(s, args)
 }
 
+func (c *Call) scripts() script.View { return c.Client.Scripts(c.Server.Scripts()) }
+
 // loadScript returns nil after writing an error.
-func (c *Call) loadScript(source []byte) *script.Script {
-	s, err := c.Server.Scripts().Load(source)
+func (c *Call) loadScript(into script.View, source []byte) *script.Script {
+	s, err := into.Load(source)
 	if err != nil {
 		c.fail("ERR " + err.Error())
 	}
@@ -228,7 +230,7 @@ func (c *Call) loadScript(source []byte) *script.Script {
 }
 
 func scriptLoad(c *Call) {
-	if s := c.loadScript(c.Args[2]); s != nil {
+	if s := c.loadScript(c.Client.LoadedScripts(c.Server.Scripts()), c.Args[2]); s != nil {
 		c.Out.BulkString(s.SHA1)
 	}
 }
@@ -236,7 +238,7 @@ func scriptLoad(c *Call) {
 func scriptExists(c *Call) {
 	c.Out.Array(len(c.Args) - 2)
 	for _, sha := range c.Args[2:] {
-		c.Out.Flag(c.Server.Scripts().Find(sha) != nil)
+		c.Out.Flag(c.scripts().Find(sha) != nil)
 	}
 }
 
@@ -245,6 +247,6 @@ func scriptFlush(c *Call) {
 		c.fail("ERR SCRIPT FLUSH only support SYNC|ASYNC option")
 		return
 	}
-	c.Server.Scripts().Flush()
+	c.scripts().Flush()
 	c.Out.OK()
 }

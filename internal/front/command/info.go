@@ -9,6 +9,7 @@ import (
 
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/resp"
 )
 
@@ -26,7 +27,7 @@ func (c *Call) port() int {
 // info leaves out each of Redis's figures that has no true counterpart here.
 func info(c *Call) {
 	in := c.Server.Info()
-	memory, counts, keyspace := dataFigures(&in)
+	memory, counts, keyspace := dataFigures(&in, c.Client.Limits)
 	sections := []struct {
 		title   string
 		figures []figure
@@ -37,7 +38,7 @@ func info(c *Call) {
 			{"uptime_in_seconds", in.UptimeMs / 1000}, {"uptime_in_days", in.UptimeMs / 86_400_000},
 		}},
 		{"Clients", []figure{{"connected_clients", in.Clients}, {"maxclients", in.MaxClients}, {"blocked_clients", in.Blocked}}},
-		{"Memory", append(memory, figure{"maxmemory_policy", "noeviction"}, figure{"number_of_cached_scripts", c.Server.Scripts().Len()})},
+		{"Memory", append(memory, figure{"maxmemory_policy", "noeviction"}, figure{"number_of_cached_scripts", c.scripts().Len()})},
 		{"Persistence", []figure{{"loading", 0}, {"aof_enabled", 1}}},
 		{"Stats", append([]figure{
 			{"total_connections_received", in.Connections}, {"total_commands_processed", in.Traffic.Total()},
@@ -66,22 +67,23 @@ func info(c *Call) {
 	c.Out.Verbatim(strings.Join(parts, "\r\n"))
 }
 
-func keyFigures(databases []admin.KeyCount) (keyspace []figure) {
+// keyFigures leaves out the databases in which the user may not see every key.
+func keyFigures(databases []admin.KeyCount, limits *auth.Limits) (keyspace []figure) {
 	for number, d := range databases {
-		if d.Keys > 0 {
+		if d.Keys > 0 && limits.AllowsDatabase(number) && len(limits.Prefixes()) == 0 {
 			keyspace = append(keyspace, figure{fmt.Sprint("db", number), fmt.Sprintf("keys=%d,expires=%d,avg_ttl=0", d.Keys, d.Expiring)})
 		}
 	}
 	return keyspace
 }
 
-func dataFigures(in *Info) (memory, counts, keyspace []figure) {
+func dataFigures(in *Info, limits *auth.Limits) (memory, counts, keyspace []figure) {
 	if in.Uncounted > 0 {
 		counts = []figure{{"uncounted_partitions", in.Uncounted}}
 	}
 	data, databases := in.Data, in.Databases
 	if data == nil {
-		return nil, counts, keyFigures(databases)
+		return nil, counts, keyFigures(databases, limits)
 	}
 	if databases == nil {
 		databases = data.Databases
@@ -91,7 +93,7 @@ func dataFigures(in *Info) (memory, counts, keyspace []figure) {
 		{"maxmemory", data.MemoryLimit}, {"maxmemory_human", humanBytes(data.MemoryLimit)},
 	}
 	counts = append(counts, figure{"expired_keys", data.Expired}, figure{"keyspace_hits", data.Hits}, figure{"keyspace_misses", data.Misses})
-	return memory, counts, keyFigures(databases)
+	return memory, counts, keyFigures(databases, limits)
 }
 
 // humanBytes writes a size as Redis does: 1.50M.

@@ -8,6 +8,7 @@ import (
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/front/script"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -39,6 +40,22 @@ func AllowsMessage(l *auth.Limits, m *record.Message) bool {
 
 // MaySee reports whether the client's user may know of a key.
 func (cl *Client) MaySee(key []byte) bool { return cl.Limits.AllowsKey(key) }
+
+// Scripts returns a cache as the client's user sees it.
+func (cl *Client) Scripts(cache *script.Cache) script.View {
+	if cl.Limits == nil {
+		return cache.For(script.Unlimited)
+	}
+	return cache.For(script.Owner(cl.labels.Load().User))
+}
+
+// LoadedScripts is Scripts for SCRIPT LOAD.
+func (cl *Client) LoadedScripts(cache *script.Cache) script.View {
+	if cl.Limits == nil {
+		return cache.For(script.Everyone)
+	}
+	return cl.Scripts(cache)
+}
 
 // NoDatabase is the error for a database that the client's user may not use.
 func (cl *Client) NoDatabase(database int) string {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/store"
@@ -84,9 +85,39 @@ type counter struct {
 	keys int
 }
 
-func dbSize(c *Call) Sweeper             { return &counter{walk: c.newWalk(0)} }
+func dbSize(c *Call) Sweeper {
+	all := counter{walk: c.newWalk(0)}
+	if len(c.Client.Limits.Prefixes()) == 0 {
+		return &all
+	}
+	return &ownCounter{all, c.Client.Limits}
+}
+
 func (s *counter) Step(tx *store.Tx)     { s.keys += tx.Len() }
 func (s *counter) Finish(w *resp.Writer) { w.Int(int64(s.keys)) }
+
+// ownCounter counts the keys within a user's prefixes. Keys are in no order, so it reads every name, as KEYS does.
+type ownCounter struct {
+	counter
+	limits *auth.Limits
+}
+
+func (s *ownCounter) Step(tx *store.Tx) {
+	s.cursor = tx.Scan(s.cursor, keysPerStep, func(key []byte, _ record.Type) {
+		if s.limits.AllowsKey(key) {
+			s.keys++
+		}
+	})
+	s.stay = s.cursor != 0
+}
+
+// keysToCount is the size of DBSIZE.
+func keysToCount(c *Call) int {
+	if len(c.Client.Limits.Prefixes()) == 0 {
+		return 0
+	}
+	return allKeys(c)
+}
 
 type flusher struct{ walk }
 

@@ -279,7 +279,7 @@ func table() []group {
 				local("GET pattern [pattern ...]", -3, configGet, "Returns the Redis settings that say what Baton does."),
 				local("SET notify-keyspace-events classes", -4, configSet, "Does nothing: key events are always on."),
 			),
-			sweeps("DBSIZE", 1, dbSize, "Counts this node's keys.").toAllNodes("agg_sum").perDatabase(nil),
+			sweeps("DBSIZE", 1, dbSize, "Counts this node's keys.").toAllNodes("agg_sum").perDatabase(keysToCount),
 			sweeps("FLUSHALL [ASYNC | SYNC]", -1, flushAll, "Deletes this node's keys of database 0, those of partitions that have ever moved, and all of the other databases, a partition at a time.").needs(auth.Admin).writes().toAllNodes("all_succeeded"),
 			sweeps("FLUSHDB [ASYNC | SYNC]", -1, flush, "Deletes the same keys of database 0 as FLUSHALL, or all of another. That needs no admin right.").
 				needs(auth.Admin).writes().toAllNodes("all_succeeded").perDatabase(nil),

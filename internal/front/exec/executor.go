@@ -116,7 +116,7 @@ func (x *Executor) Attempt(j *Job, c *partition.Copy) partition.Verdict {
 	start := len(x.Out.Buf)
 	class, plain := x.classify(j)
 	writes := class.Writes()
-	missesScript := j.Tagged && !plain && j.MissesScript(x.Env.Commands)
+	missesScript := j.Tagged && !plain && j.MissesScript(&x.Call)
 	j.brief = !plain && !x.Op.lengthy && j.mayBeBrief()
 	locked := plain || j.brief
 	t := &x.Worker.Txn

@@ -85,10 +85,11 @@ func (j *Job) HasScript() bool { return j.scripts() > 0 }
 // AwaitsExpiries reports whether a run of the job has logged the expiry of some fields, and left more for the next.
 func (j *Job) AwaitsExpiries() bool { return len(j.dueKeys) > 0 }
 
-// MissesScript reports whether the job names a script that the node does not have.
-func (j *Job) MissesScript(srv command.Server) bool {
+// MissesScript reports whether the job names a script that the node does not have for its user.
+func (j *Job) MissesScript(call *command.Call) bool {
+	scripts := call.Client.Scripts(call.Server.Scripts())
 	return slices.ContainsFunc(j.Steps, func(st Step) bool {
-		return (st.Spec.Name == "evalsha" || st.Spec.Name == "evalsha_ro") && st.BadKeys == "" && srv.Scripts().Find(st.Args[1]) == nil
+		return (st.Spec.Name == "evalsha" || st.Spec.Name == "evalsha_ro") && st.BadKeys == "" && scripts.Find(st.Args[1]) == nil
 	})
 }
 

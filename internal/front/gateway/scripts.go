@@ -4,6 +4,7 @@ import (
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/front/script"
 )
 
 // A gateway keeps the scripts that its clients load or run, in the same kind of cache as a node's.
@@ -45,21 +46,22 @@ func byHash(name []byte) bool { return command.Is(name, "evalsha") || command.Is
 
 // compiles sees that the source in a command, if it has one, gets into the cache. It reports whether the command must wait for that.
 func (c *client) compiles(st *step) (waits bool) {
+	w := c.worker
 	var source []byte
+	var scripts script.View
 	switch st.spec.Name {
 	case "eval", "eval_ro":
-		source = st.args[1]
+		source, scripts = st.args[1], c.state.Scripts(w.scripts)
 	case "script|load":
-		source = st.args[2]
+		source, scripts = st.args[2], c.state.LoadedScripts(w.scripts)
 	default:
 		return false
 	}
-	w := c.worker
-	if c.compiled || c.state.Rights&st.spec.Rights == 0 || w.scripts.FindSource(source) != nil {
+	if c.compiled || c.state.Rights&st.spec.Rights == 0 || scripts.FindSource(source) != nil {
 		return false
 	}
 	if len(source) <= quickSourceBytes {
-		_, _ = w.scripts.Load(source) // the command itself gives the error
+		_, _ = scripts.Load(source) // the command itself gives the error
 		return false
 	}
 	if c.busy = true; w.compiler.busy {
@@ -68,7 +70,7 @@ func (c *client) compiles(st *step) (waits bool) {
 	}
 	w.compiler.busy, source = true, append([]byte(nil), source...)
 	w.host.Go(func() {
-		_, err := w.scripts.Load(source)
+		_, err := scripts.Load(source)
 		w.Do(func() {
 			c.compiled, c.compileErr = true, err
 			w.compiler.finish(c)
@@ -99,7 +101,7 @@ func (c *client) noteScript(r *request, st *step) (known bool) {
 	if !byHash(st.args[0]) {
 		return true
 	}
-	s := c.worker.scripts.Find(st.args[1])
+	s := c.state.Scripts(c.worker.scripts).Find(st.args[1])
 	if s != nil {
 		r.scripts = append(r.scripts, s)
 	}

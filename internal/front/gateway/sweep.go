@@ -29,7 +29,11 @@ func (c *client) sweep(st *step) {
 		c.scan(st.args)
 		return
 	case "dbsize":
-		g = c.newGather(false, maxPending, new(sum))
+		width := maxPending
+		if len(c.state.Limits.Prefixes()) > 0 { // each partition then reads all its keys
+			width = sweepWidth
+		}
+		g = c.newGather(false, width, new(sum))
 	case "keys":
 		g = c.newGather(false, sweepWidth, new(keyList))
 	case "randomkey":

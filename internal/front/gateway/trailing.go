@@ -28,7 +28,7 @@ type Keeper interface {
 	// Keep returns nil if it cannot.
 	Keep(host.Socket) *trail.Trail
 	Drop(*trail.Trail)
-	KeepScript(hash string, source []byte)
+	KeepScript(owner, hash string, source []byte)
 	// KeepBriefing is given one that names only the cluster.
 	KeepBriefing(*Briefing)
 	// Briefing returns the last of those, which at first is a predecessor's, or else an empty one.
@@ -189,12 +189,12 @@ func (c *client) keepScript(st *step) {
 	var s *script.Script
 	switch {
 	case st.spec.Scope == command.Script && byHash(st.args[0]):
-		s = c.worker.scripts.Find(st.args[1])
+		s = c.state.Scripts(c.worker.scripts).Find(st.args[1])
 	case st.spec.Name == "script|load":
-		s = c.worker.scripts.FindSource(st.args[2])
+		s = c.state.LoadedScripts(c.worker.scripts).FindSource(st.args[2])
 	}
 	if s != nil {
-		c.worker.cfg.Keeper.KeepScript(s.SHA1, s.Source)
+		c.worker.cfg.Keeper.KeepScript(string(s.Owner), s.SHA1, s.Source)
 	}
 }
 

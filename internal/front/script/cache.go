@@ -1,10 +1,10 @@
 package script
 
 import (
+	"cmp"
 	"crypto/sha1"
 	"encoding/hex"
 	"iter"
-	"maps"
 	"slices"
 	"sync/atomic"
 )
@@ -17,39 +17,51 @@ const (
 
 type digest = [sha1.Size]byte
 
+// Owner is whom a script is cached for: a user with limits, by its name, or one of the two below.
+// Such a user can find only its own scripts and Everyone's, since a source may have values written into it.
+type Owner string
+
+const (
+	// Everyone owns what a user without limits has given to SCRIPT LOAD, as a tool that deploys scripts does.
+	Everyone Owner = ""
+	// Unlimited is all the users without limits. They can find and flush any script. No user's name has a space.
+	Unlimited Owner = "no limits"
+)
+
 // Cache holds a node's compiled scripts. The zero value is empty, and any thread may use it.
 // Its contents are replaced rather than changed, so finding a script takes no lock.
 type Cache struct{ contents atomic.Pointer[contents] }
 
 type contents struct {
-	scripts     map[digest]*Script
-	order       []digest // the next to be dropped first
-	sourceBytes int
+	order   []*Script            // the next to be dropped first
+	scripts map[digest][]*Script // one for each owner
 }
 
-// Len counts the scripts.
-func (c *Cache) Len() int {
-	if now := c.contents.Load(); now != nil {
-		return len(now.order)
+func newContents(order []*Script) *contents {
+	c := &contents{order, make(map[digest][]*Script, len(order))}
+	for i, s := range order {
+		c.scripts[s.digest] = append(order[i:i+1:i+1], c.scripts[s.digest]...) // which allocates only for a second owner
 	}
-	return 0
+	return c
+}
+
+func (c *contents) all() []*Script {
+	if c == nil {
+		return nil
+	}
+	return c.order
 }
 
 // All yields the scripts, the next to be dropped first.
-func (c *Cache) All() iter.Seq[*Script] {
-	return func(yield func(*Script) bool) {
-		now := c.contents.Load()
-		for i := 0; now != nil && i < len(now.order) && yield(now.scripts[now.order[i]]); {
-			i++
-		}
-	}
-}
+func (c *Cache) All() iter.Seq[*Script] { return slices.Values(c.contents.Load().all()) }
 
-// Flush drops every script.
-func (c *Cache) Flush() { c.contents.Store(nil) }
+// Find returns any owner's script with this hexadecimal SHA-1, or nil.
+func (c *Cache) Find(sha []byte) *Script { return cmp.Or(c.withHash(sha)...) }
 
-// Find returns the script with this hexadecimal SHA-1, or nil.
-func (c *Cache) Find(sha []byte) *Script {
+// FindSource returns any owner's script with this source, or nil.
+func (c *Cache) FindSource(source []byte) *Script { return cmp.Or(c.withSource(source)...) }
+
+func (c *Cache) withHash(sha []byte) []*Script {
 	var d digest
 	if len(sha) != hex.EncodedLen(len(d)) {
 		return nil
@@ -57,65 +69,141 @@ func (c *Cache) Find(sha []byte) *Script {
 	if _, err := hex.Decode(d[:], sha); err != nil {
 		return nil
 	}
-	return c.find(d)
+	return c.withDigest(d)
 }
 
-// FindSource returns the script with this source, or nil.
-func (c *Cache) FindSource(source []byte) *Script {
+func (c *Cache) withSource(source []byte) []*Script {
 	if len(source) > MaxSourceBytes {
 		return nil
 	}
-	return c.find(sha1.Sum(source))
+	return c.withDigest(sha1.Sum(source))
 }
 
-func (c *Cache) find(d digest) *Script {
-	now := c.contents.Load()
-	if now == nil {
-		return nil
+func (c *Cache) withDigest(d digest) []*Script {
+	if now := c.contents.Load(); now != nil {
+		return now.scripts[d]
 	}
-	s := now.scripts[d]
-	if s != nil && !s.used.Load() {
+	return nil
+}
+
+// View is a cache as one owner uses it.
+type View struct {
+	cache *Cache
+	owner Owner
+}
+
+// For returns an owner's view.
+func (c *Cache) For(owner Owner) View { return View{c, owner} }
+
+func (v View) has(s *Script) bool { return s.Owner == v.owner || s.Owner == Everyone }
+
+func (v View) pick(among []*Script) *Script {
+	if i := slices.IndexFunc(among, v.has); i >= 0 {
+		return among[i].use()
+	}
+	return nil
+}
+
+func (s *Script) use() *Script {
+	if !s.used.Load() {
 		s.used.Store(true)
 	}
 	return s
 }
 
+// Len counts the hashes that Find knows.
+func (v View) Len() int {
+	hashes := map[digest]bool{}
+	for s := range v.cache.All() {
+		if v.owner == Unlimited || v.has(s) {
+			hashes[s.digest] = true
+		}
+	}
+	return len(hashes)
+}
+
+// Find returns the script with this hexadecimal SHA-1, or nil.
+func (v View) Find(sha []byte) *Script {
+	among := v.cache.withHash(sha)
+	s := v.pick(among)
+	if s == nil && v.owner == Unlimited && len(among) > 0 {
+		return among[0].use()
+	}
+	return s
+}
+
+// FindSource returns the script with this source, or nil if Load would compile it.
+func (v View) FindSource(source []byte) *Script { return v.pick(v.cache.withSource(source)) }
+
 // Load returns the script with this source, and compiles it if need be.
-func (c *Cache) Load(source []byte) (*Script, error) {
-	if s := c.FindSource(source); s != nil {
+func (v View) Load(source []byte) (*Script, error) {
+	if s := v.FindSource(source); s != nil {
 		return s, nil
 	}
 	s, err := compile(source)
 	if err != nil {
 		return nil, err
 	}
-	d := sha1.Sum(source)
-	s.SHA1 = hex.EncodeToString(d[:])
-	for {
-		if old := c.contents.Load(); c.contents.CompareAndSwap(old, old.with(d, s)) {
-			return s, nil
+	s.Owner, s.digest = v.owner, sha1.Sum(source)
+	s.SHA1 = hex.EncodeToString(s.digest[:])
+	v.cache.change(func(order []*Script) []*Script {
+		if slices.ContainsFunc(order, func(other *Script) bool { return other.digest == s.digest && v.has(other) }) {
+			return order
 		}
+		return append(makeRoom(order, len(s.Source)), s)
+	})
+	return s, nil
+}
+
+// Flush drops the owner's scripts.
+func (v View) Flush() {
+	v.cache.change(func(order []*Script) []*Script {
+		return slices.DeleteFunc(order, func(s *Script) bool { return v.owner == Unlimited || s.Owner == v.owner })
+	})
+}
+
+// change replaces the scripts with what edit makes of a copy of their list. It may call that several times.
+func (c *Cache) change(edit func(order []*Script) []*Script) {
+	for done := false; !done; {
+		old := c.contents.Load()
+		done = c.contents.CompareAndSwap(old, newContents(edit(slices.Clone(old.all()))))
 	}
 }
 
-// with makes room by dropping the oldest scripts, but gives a used one a second round.
-// So scripts that are sent once, with their values written into them, do not push out the rest.
-func (old *contents) with(d digest, s *Script) *contents {
-	if old == nil {
-		old = &contents{scripts: map[digest]*Script{}}
-	} else if old.scripts[d] != nil {
-		return old
+// makeRoom drops scripts until one more fits.
+func makeRoom(order []*Script, sourceBytes int) []*Script {
+	if len(order) >= maxCachedScripts {
+		order, _ = dropOne(order, func(*Script) int { return 1 })
 	}
-	c := &contents{maps.Clone(old.scripts), slices.Clone(old.order), old.sourceBytes + len(s.Source)}
-	for chances := len(c.order); len(c.order) >= maxCachedScripts || c.sourceBytes > maxCachedSourceBytes; chances-- {
-		oldest := c.order[0]
-		if c.order = c.order[1:]; chances > 0 && c.scripts[oldest].used.Swap(false) {
-			c.order = append(c.order, oldest)
-			continue
-		}
-		c.sourceBytes -= len(c.scripts[oldest].Source)
-		delete(c.scripts, oldest)
+	for _, s := range order {
+		sourceBytes += len(s.Source)
 	}
-	c.scripts[d], c.order = s, append(c.order, d)
-	return c
+	for sourceBytes > maxCachedSourceBytes {
+		var dropped *Script
+		order, dropped = dropOne(order, func(s *Script) int { return len(s.Source) })
+		sourceBytes -= len(dropped.Source)
+	}
+	return order
 }
+
+// dropOne drops the oldest script of whoever has loaded the most, by some weight, but gives a used one a second round.
+// So scripts that are sent once, with their values written into them, do not push out the rest, and no flood pushes out
+// those of a modest user.
+func dropOne(order []*Script, weight func(*Script) int) (rest []*Script, dropped *Script) {
+	loaded, heaviest := map[Owner]int{}, order[0].loader()
+	for _, s := range order {
+		if loaded[s.loader()] += weight(s); loaded[s.loader()] > loaded[heaviest] {
+			heaviest = s.loader()
+		}
+	}
+	for chances := len(order); ; chances-- {
+		i := slices.IndexFunc(order, func(s *Script) bool { return s.loader() == heaviest })
+		oldest := order[i]
+		if order = slices.Delete(order, i, i+1); chances == 0 || !oldest.used.Swap(false) {
+			return order, oldest
+		}
+		order = append(order, oldest)
+	}
+}
+
+func (s *Script) loader() Owner { return cmp.Or(s.Owner, Unlimited) }

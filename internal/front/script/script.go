@@ -24,6 +24,7 @@ var (
 type Script struct {
 	SHA1   string
 	Source []byte
+	Owner  Owner
 	// What a first line such as "#!lua flags=no-writes" says. Without one, none is set.
 	NoWrites, DeclaresWrites, AllowOOM bool
 	// MayPublish is false only if no run of it can publish a message.
@@ -31,8 +32,9 @@ type Script struct {
 	// Lengthy is for its callers to note that a run has been too long for a lock.
 	Lengthy atomic.Bool
 
-	proto *codegen.Proto
-	used  atomic.Bool // since the cache last looked for a script to drop
+	digest digest
+	proto  *codegen.Proto
+	used   atomic.Bool // since the cache last looked for a script to drop
 }
 
 // Host is all that a script can reach.

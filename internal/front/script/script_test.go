@@ -27,7 +27,7 @@ func (echoHost) Call(args [][]byte, out *resp.Writer, _ int) (int, int, error) {
 
 func runWith(t testing.TB, source string, r Request) (string, error) {
 	t.Helper()
-	s, err := new(Cache).Load([]byte(source))
+	s, err := new(Cache).For(Unlimited).Load([]byte(source))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -221,14 +221,14 @@ func TestRefusedScripts(t *testing.T) {
 		"#!js\n":                                       "Unexpected engine",
 		"#!lua flags=fast\n":                           "Unexpected flag",
 	} {
-		if _, err := new(Cache).Load([]byte(source)); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := new(Cache).For(Unlimited).Load([]byte(source)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%.40q: got %v, want %s", source, err, want)
 		}
 	}
 }
 
 func TestCacheKeepsWhatIsUsed(t *testing.T) {
-	var c Cache
+	c := new(Cache).For(Unlimited)
 	hot, _ := c.Load([]byte("return 'hot'"))
 	cold, _ := c.Load([]byte("return 'cold'"))
 	for i := range 3 * maxCachedScripts {
@@ -241,6 +241,29 @@ func TestCacheKeepsWhatIsUsed(t *testing.T) {
 	}
 	if c.Len() != maxCachedScripts || c.Find([]byte(cold.SHA1)) != nil {
 		t.Errorf("%d scripts are cached, and the cold one is %v", c.Len(), c.Find([]byte(cold.SHA1)))
+	}
+}
+
+func TestAFloodDropsOnlyItsOwnersScripts(t *testing.T) {
+	for padding, count := range map[int]int{0: 2 * maxCachedScripts, MaxSourceBytes / 2: 4 * maxCachedSourceBytes / MaxSourceBytes} {
+		var c Cache
+		modest := []Owner{"modest", Unlimited, Everyone}
+		for i, owner := range modest {
+			_, _ = c.For(owner).Load(fmt.Appendf(nil, "return '%d'", i))
+		}
+		for i := range 2 * count { // twice each, so that they count as used
+			if _, err := c.For("greedy").Load(fmt.Appendf(nil, "return %d%*s", i/2, padding, "")); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for i, owner := range modest {
+			if c.For(owner).FindSource(fmt.Appendf(nil, "return '%d'", i)) == nil {
+				t.Errorf("%d scripts pushed out that of %q", count, owner)
+			}
+		}
+		if kept := c.For(Unlimited).Len(); kept > count/2+len(modest) {
+			t.Errorf("%d of %d scripts are kept", kept, count)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package trail
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -21,15 +22,19 @@ type header struct {
 	scripts     [16 << 20]byte // each after its length
 }
 
+// ownerMark begins an entry among the scripts that names the next one's owner. No Lua begins so, and a release that knows
+// of no owners passes over it for that reason.
+const ownerMark = "="
+
 // Memory holds one gateway's trails and scripts. It is safe for concurrent use.
 type Memory struct {
 	header *header
 	slots  []slot
 
 	mu      rank.Mutex[rank.Leaf]
-	used    int   // slots, at some time
-	free    []int // of those
-	scripts map[string]bool
+	used    int                // slots, at some time
+	free    []int              // of those
+	scripts map[[2]string]bool // by owner and hash
 }
 
 // Size returns the bytes for so many connections. Few of them are ever touched.
@@ -42,7 +47,7 @@ func Open(b []byte) (*Memory, error) {
 	if len(b) < Size(1) || binary.NativeEndian.Uint64(b) != 0 && binary.NativeEndian.Uint64(b) != version {
 		return nil, errors.New("the trails are of another version")
 	}
-	m := &Memory{header: (*header)(unsafe.Pointer(&b[0])), scripts: map[string]bool{}}
+	m := &Memory{header: (*header)(unsafe.Pointer(&b[0])), scripts: map[[2]string]bool{}}
 	m.slots = unsafe.Slice((*slot)(unsafe.Pointer(&b[Size(0)])), (len(b)-Size(0))/(Size(1)-Size(0)))
 	m.header.version = version
 	return m, nil
@@ -76,27 +81,43 @@ func (m *Memory) Remains(slot int, read, written uint64) *Remains {
 }
 
 // KeepScript adds one, unless it is there. If it does not fit, the others are dropped.
-func (m *Memory) KeepScript(hash string, source []byte) {
+func (m *Memory) KeepScript(owner, hash string, source []byte) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.scripts[hash] {
+	key := [2]string{owner, hash}
+	if m.scripts[key] {
 		return
 	}
-	h := m.header
-	if int(h.scriptBytes.Load())+4+len(source) > len(h.scripts) {
+	h, mark := m.header, []byte(ownerMark+owner)
+	if int(h.scriptBytes.Load())+4+len(mark)+4+len(source) > len(h.scripts) {
 		h.scriptBytes.Store(0)
 		clear(m.scripts)
 	}
-	m.scripts[hash] = true
-	all := append(binary.LittleEndian.AppendUint32(h.scripts[:h.scriptBytes.Load()], uint32(len(source))), source...)
+	m.scripts[key] = true
+	all := h.scripts[:h.scriptBytes.Load()]
+	for _, entry := range [][]byte{mark, source} {
+		all = append(binary.LittleEndian.AppendUint32(all, uint32(len(entry))), entry...)
+	}
 	h.scriptBytes.Store(uint64(len(all)))
 }
 
-// Scripts returns their sources, oldest first.
-func (m *Memory) Scripts() (sources [][]byte) {
+// Script is one that has been kept.
+type Script struct {
+	Owner  string
+	Source []byte
+}
+
+// Scripts returns them, oldest first.
+func (m *Memory) Scripts() (scripts []Script) {
+	var owner string
 	for rest := m.header.scripts[:m.header.scriptBytes.Load()]; len(rest) > 0; {
 		end := 4 + binary.LittleEndian.Uint32(rest)
-		sources, rest = append(sources, slices.Clone(rest[4:end])), rest[end:]
+		if name, isMark := bytes.CutPrefix(rest[4:end], []byte(ownerMark)); isMark {
+			owner = string(name)
+		} else {
+			scripts = append(scripts, Script{owner, slices.Clone(rest[4:end])})
+		}
+		rest = rest[end:]
 	}
-	return sources
+	return scripts
 }
