@@ -2,15 +2,20 @@
 
 **Found by** a reading of the manual (by a model).
 
-**How it shows.** One counted another's key in `DBSIZE`, found its script by the hash, and got its message refused by subscribing to 4,000 patterns.
+**How it shows.** One user stored 58 MiB on a node with a limit of 64, and another's first write got `OOM`. A user with no keys read from the status that the others had seven.
+[`DBSIZE` and `INFO`](dbsize-counted-other-users-keys.md), [scripts](limited-users-shared-scripts.md) and most of [the cost of patterns](patterns-stalled-other-users.md) have been fixed.
 
-**Why it stays.** These were reasoned through, and not built.
+**Memory: two attempts.** [A patch](../patches/shares-of-memory.patch) charges each user with the bytes that its writes add on a node, and has two rules that need no setting. These are the MiB of values that each user could store under a limit of 64, from one run each on real processes.
 
-| Shared | Why |
-|---|---|
-| `DBSIZE` | Keys are in no order, so a count by prefix reads them all. Any user has the total from the status anyway. |
-| Scripts | A hash shows no source, and a script runs within its caller's limits. Programs may load scripts as one user and run them as another. |
-| Memory and time | Users' prefixes may overlap, so a key has no owner to charge. Shares would need settings that say how large each is. |
-| Patterns | A message must be matched against every pattern, or a subscriber could miss it. [That work is bounded](patterns-stall-publish.md), and now [falls on those who may hear the message](patterns-stalled-other-users.md), unless users subscribe straight to one node. |
+| Rule | `a` alone | Then `b` | `a` again, after another user has flushed all | `a` again, at each later restart |
+|---|--:|--:|--:|--:|
+| None | 57.1 | 0 | 57.4 | 0 |
+| A user must leave as much as it has taken | 28.4 | 14.3 | 14.3 | half of what is left |
+| One that has taken under 1 MiB may pass the limit | 57.3 | 0.9 | 56.9 | 0.9 |
 
-**Test.** `e2e/known/access/limited_users_share_a_cluster.py` is expected to fail.
+Both pass the known case, and neither was kept. The first refuses a cluster's only application at half of its memory, which v0.4.0 serves. The second takes a node past `memory-limit`, further at each restart, and `b` is refused all the same a megabyte later.
+Charges by prefix, stored with the data, would mend the last two columns, but not the first two. A node cannot know that `b` will come. It must refuse `a` while there is room, pass the limit, or evict. Only the operator can say how much to keep back, and [a database's limit](../../docs/databases.md#memory-limits) already does that: with one, the case holds.
+
+**Totals.** The manual gives every user the status and the metrics. A gateway has no login of its own, so it also fetches the totals for its page as any of its clients. They name no key.
+
+**Tests.** `limited_users_share_a_cluster.py`, `status_counts_others_keys.py` and `patterns_delay_another_user_on_a_node.py`, in `e2e/known/access`, are expected to fail.

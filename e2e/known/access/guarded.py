@@ -28,7 +28,7 @@ def serves(addr):
         return False
 
 
-def start(*users, nodes=3, gateway=()):
+def start(*users, nodes=3, node=(), gateway=()):
     """Returns the nodes' addresses, the gateway's, and all the processes by the names of their logs."""
     write_users(*users)
     with open(OPS, "w") as file:
@@ -36,7 +36,7 @@ def start(*users, nodes=3, gateway=()):
     plain = rig.baton
     rig.baton = lambda addrs, *args: plain(addrs, *args, *LOGIN)
     addrs, front = rig.hosts(nodes), rig.address(200)
-    processes = {f"n{i}": p for i, p in enumerate(rig.cluster(addrs, "--users-file", USERS))}
+    processes = {f"n{i}": p for i, p in enumerate(rig.cluster(addrs, "--users-file", USERS, *node))}
     flags = ("--listen", front, "--addr", ",".join(addrs), "--workers", 1, "--users-file", USERS, *gateway)
     processes["gateway"] = rig.spawn("gateway", rig.BATON, "gateway", *flags)
     rig.need(rig.until(lambda: serves(front), 20), "the gateway did not start")

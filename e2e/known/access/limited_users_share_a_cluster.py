@@ -1,11 +1,15 @@
 #!/usr/bin/env python3
-"""A limited user counts another's keys, and finds its scripts."""
+"""A limited user fills a node, and another, who has no keys, gets OOM. In the control the first has a database with a limit."""
 
 import guarded
 import rig
 
-_, front, _ = guarded.start("a data a-pw prefix=a:", "b data b-pw prefix=b:", nodes=1)
+addrs, front, _ = guarded.start("a data a-pw prefix=a:", "b data b-pw prefix=b:", nodes=1, node=("--memory-limit", "64MiB"))
 a, b = guarded.login(front, "a"), guarded.login(front, "b")
-b("SET", "b:1", 1)
-count, known = a("DBSIZE"), a("SCRIPT", "EXISTS", b("SCRIPT", "LOAD", "return 1"))[0]
-rig.finish(count or known, f"a counted {count} key and {known} script of b's")
+if guarded.CONTROL:
+    rig.must(addrs, "limit", 1, "32MiB")
+    a("SELECT", 1)
+stored = next((i for i in range(2000) if a.ask("SET", f"a:{i}", "x" * 65536) != b"OK"), 0)
+rig.need(stored, "a could not fill the node")
+reply = b.ask("SET", "b:1", 1)
+rig.finish("OOM" in str(reply), f"after a had stored {stored // 16} MiB, b's first write got {reply}")
