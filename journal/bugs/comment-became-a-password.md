@@ -11,3 +11,5 @@
 **Test.** `TestACommentIsNeverTakenForACredential`, `TestAUsersFileTakesNoCommentOrDigestForAPassword`, `TestASecretFromAVariableIsKeptThoughItLooksLikeAComment`.
 
 **Cost.** A node or gateway with such a file does not start until it is mended.
+
+**Not changed.** The tester also noted that `prefix=a:,b:` and a quoted prefix are taken as they stand. That lets nobody in: the user gets `NOPERM` for the keys that were meant (`TestCommasAndQuotesInAPrefixAllowNoMore`). Keys may have such bytes, so the file cannot be refused, and the manual now says that they count.

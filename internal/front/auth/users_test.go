@@ -86,3 +86,12 @@ func TestAUsersFileTakesNoCommentOrDigestForAPassword(t *testing.T) {
 		}
 	}
 }
+
+func TestCommasAndQuotesInAPrefixAllowNoMore(t *testing.T) {
+	for _, prefix := range []string{"a:,b:", `"b:"`} {
+		g, err := ParseGrant("data", []string{"prefix=" + prefix})
+		if err != nil || !g.Limits.AllowsKey([]byte(prefix+"1")) || g.Limits.AllowsKey([]byte("a:1")) || g.Limits.AllowsKey([]byte("b:1")) {
+			t.Errorf("%s gave %q and %v", prefix, g.Limits.Prefixes(), err)
+		}
+	}
+}
