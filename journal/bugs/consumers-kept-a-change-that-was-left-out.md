@@ -6,10 +6,15 @@
 
 **Cause.** That recovery keeps every record, so the logs agreed, though they no longer added up to the keys.
 
-**Fix.** An active that has left a change out gives a snapshot from after the recovery to any stream whose position is from before it.
+**Fix.** A stream whose position is from before such a recovery gets a snapshot from after it.
 
-**Test.** `TestAConsumerOfAChangeThatWasLeftOutGetsOneSnapshot`.
+At first a copy knew of the recovery only if it had met the record since it started, so one that was refilled or had restarted from a later snapshot let the consumer go on. Our first case for that held by mistake: its power cut undid the snapshot's rename.
+Now the recovery's branch says so, in the last 16 bits of its id. Those were random, and every release stores and passes them on, so no format changes. To give a snapshot after every forced recovery would have given up history that is sound.
+Only such a branch accepts a misfit. Before, a recovery from a sound copy also made a replica that lacked the change count as sound.
 
-**What remains.** A copy knows only while it has met the record since it started. So one that was refilled, or has restarted from a later snapshot, lets such a consumer go on. That is by reading: a case with one snapshot and a restart did not show it. The recovery's branch record would have to say so, which needs a new format level. To do this after every forced recovery would give up history that is sound.
+**Tests.** `TestAConsumerOfAChangeThatWasLeftOutGetsOneSnapshot`, `TestACopyThatNeverMetAChangeThatWasLeftOutKnowsOfIt` and `TestARecoveryFromASoundCopyAcceptsNoOtherCopysMisfit`.
+
+**What remains.** A copy whose files are corrupt too takes a snapshot as it starts, and is then an ordinary damaged copy: `TestKnownIssueACopyWithCorruptFilesForgetsThatAChangeWasLeftOut`. Its snapshot has no field to say more. We did not build the alternative, which is to treat every recovery from a damaged copy as one that mends. That would cost consumers their unread changes after one disk fault, to guard against two faults at once.
 
 **Cost.** Those consumers get the effect of their unread changes from before the recovery, and not the changes.
+One in 65,536 branches of an earlier release's recoveries and restores has those bits by chance, and gives a needless snapshot. If the active meets the record only after a recovery has begun, as in its unsaved tail, it takes a second `baton recover`.

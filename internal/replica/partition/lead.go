@@ -149,6 +149,7 @@ func (c *Copy) appendBranch(t *Tick) {
 		ID: record.NewBranchID(c.seal, uint32(t.Random)), Index: c.log.Last.Index + 1, Seq: c.log.Last.Seq,
 		Lossy: c.log.BranchAt(c.log.Last.Index).Epoch() < t.Map.LossEpoch(c.id), SkewMs: t.Map.SkewMs,
 	}
+	branch.SetMends(c.unfit())
 	c.takeOver(t)
 	branch.LevelMs = c.clock.levelMs(t.NowMs, t.Now)
 	if c.formatLevel() >= format.Level4 {

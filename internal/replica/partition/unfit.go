@@ -5,7 +5,8 @@ package partition
 // damaged in a recovery, and asks to be dropped and refilled. It takes no snapshot, so its files keep the record, and
 // each start finds it again.
 //
-// If no copy is fit, a forced recovery accepts the keys as they are. Its branch record tells every copy so.
+// If no copy is fit, a forced recovery accepts the keys as they are. Its branch says so (record.Branch.Mends), to every
+// copy and for as long as a consumer can resume from before it. A recovery whose active has met no misfit accepts none.
 
 import (
 	"slices"
@@ -16,24 +17,22 @@ import (
 
 func (c *Copy) unfit() bool { return c.upkeep.misfit != 0 && c.upkeep.misfit > c.acceptedThrough() }
 
-// acceptedThrough is the branch record of the last forced recovery or restore, or 0.
+// acceptedThrough is the branch record of the last recovery that accepted a misfit, or 0. That may have been pruned,
+// but only after a snapshot, and so by a fit copy.
 func (c *Copy) acceptedThrough() record.Index {
 	for _, b := range slices.Backward(c.log.Branches) {
-		if b.Lossy {
+		if b.Mends() || b.PrunedLoss != 0 {
 			return b.Index
 		}
 	}
 	return 0
 }
 
-// mendedAfter returns the recovery that has accepted a misfit, if that came after a branch. The records before it do not
-// add up to the keys, so a consumer that has read them, or would, needs a snapshot.
+// mendedAfter returns the last recovery that has accepted a misfit, if that came after a branch. The records before it
+// do not add up to the keys, so a consumer that has read them, or would, needs a snapshot.
 func (c *Copy) mendedAfter(id record.BranchID) (recovery record.Branch, mended bool) {
-	if c.upkeep.misfit == 0 {
-		return recovery, false
-	}
-	for _, b := range c.log.Branches {
-		if b.Lossy && b.Index >= c.upkeep.misfit {
+	for _, b := range slices.Backward(c.log.Branches) {
+		if b.Mends() {
 			return b, b.ID > id
 		}
 	}

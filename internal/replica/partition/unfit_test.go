@@ -6,6 +6,7 @@ import (
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/replica/admit"
 	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/testing/known"
 )
 
 // startWithMisfit saves a record that fits only the keys in a's memory, and some writes after it.
@@ -80,4 +81,36 @@ func TestAConsumerOfAChangeThatWasLeftOutGetsOneSnapshot(t *testing.T) {
 	s := must(a.OpenSnapshot(a.disk(), had.Epoch))
 	defer s.Close()
 	want(k, "another", a.open(partition.StreamRequest{Branch: s.Branches.At(s.Index), Seq: s.Seq}).Snapshot, false)
+}
+
+func TestACopyThatNeverMetAChangeThatWasLeftOutKnowsOfIt(t *testing.T) {
+	k, a, b, c, at := mendLog(t)
+	want(k, "a snapshot", a.keeper.Snapshot(a.Copy), nil)
+	want(k, "making it last", a.disk().Sync(), nil)
+	a.restart()
+	k.epoch(partmap.Recovery, set(a, b, c))
+	k.wait(10 * outwait)
+	k.settle(a, b, c)
+	want(k, "a snapshot for a consumer that has read it", a.open(at).Snapshot, true)
+}
+
+func TestARecoveryFromASoundCopyAcceptsNoOtherCopysMisfit(t *testing.T) {
+	k, a, b, c := startWithMisfit(t)
+	at := a.open(partition.StreamRequest{Origin: partition.FromNow}).position()
+	b.restart()
+	k.epoch(partmap.ForcedRecovery, set(a, b, c))
+	k.settle(a, b, c)
+	want(k, "a snapshot for a consumer", a.open(at).Snapshot, false)
+	want(k, "whether the copy that lacks a change is damaged", b.AnswerAsUnused().Damaged, true)
+}
+
+func TestKnownIssueACopyWithCorruptFilesForgetsThatAChangeWasLeftOut(t *testing.T) {
+	k, a, b, c := startWithMisfit(t)
+	at := a.open(partition.StreamRequest{Origin: partition.FromNow}).position()
+	a.restart()
+	a.Distrust()
+	k.epoch(partmap.ForcedRecovery, set(a, b, c))
+	k.wait(outwait)
+	k.settle(a, b, c)
+	known.Issue(t, !a.open(at).Snapshot, "a consumer keeps the change")
 }

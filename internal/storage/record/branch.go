@@ -17,6 +17,10 @@ type BranchID uint64
 // NewBranchID returns an id for epoch e.
 func NewBranchID(e Epoch, random uint32) BranchID { return BranchID(e)<<32 | BranchID(random) }
 
+// mendTag ends the id of a Lossy branch that Mends. Every release stores and passes on an id as it is, so this needs
+// no format level. An earlier release may have drawn it by chance, which costs consumers a needless snapshot.
+const mendTag, mendTagMask BranchID = 0x6d64, 0xffff
+
 // Epoch is the epoch that opened the branch.
 func (id BranchID) Epoch() Epoch { return Epoch(id >> 32) }
 
@@ -53,6 +57,19 @@ type Branch struct {
 	// Node and Boot name its active, by whose clock its times go. They are 0 below format level 4.
 	Node uint32 `cbor:",omitempty"`
 	Boot uint64 `cbor:",omitempty"`
+}
+
+// Mends reports that the branch's forced recovery took keys which the records before it do not add up to.
+func (b Branch) Mends() bool { return b.Lossy && b.ID&mendTagMask == mendTag }
+
+// SetMends says whether a new branch does that, which only a Lossy one can.
+func (b *Branch) SetMends(mends bool) {
+	switch {
+	case b.Lossy && mends:
+		b.ID = b.ID&^mendTagMask | mendTag
+	case b.Mends():
+		b.ID ^= 1
+	}
 }
 
 const branchBodyBytes, skewBytes, levelBytes, activeBytes = 9, 8, 8, 12
