@@ -86,19 +86,46 @@ func TestAMomentBeforeANewMapMayLackADatabase(t *testing.T) {
 	restoreToNow := func() []string {
 		moment := time.Now().Add(lull)
 		soon(t, "the moment", func() bool { return time.Since(moment) > lull })
-		d.set("cart", 100, 100, 100) // so no partition can have lost a change from before it
 		return []string{"restore", dir, "--from", d.Addrs()[0], "--at", fmt.Sprint(moment.UnixMilli()), "--dry-run"}
 	}
 	before := restoreToNow()
-	testcluster.KillAtOnce(d.Nodes()...)
-	for _, n := range d.Nodes() {
-		d.must(os.Remove(filepath.Join(n.Dir, "raft")))
-		d.must(n.Restart(d.ctx))
-	}
+	d.set("cart", 100, 100, 100) // so no partition can have lost a change from before it
+	d.loseMaps()
 	d.says("recovered 4 partitions", "recover", "--yes")
 	d.await("all is whole", isWhole)
 	d.refuses("may have given up a database", before...)
 	d.says("wrote", append(before, "--accept-uneven")...)
 	d.refuses("--accept-uneven", before...)
 	d.says("wrote", restoreToNow()...)
+}
+
+func TestAMomentAfterANewMapAndBeforeAPlainRecoveryLacksNoDatabase(t *testing.T) {
+	d := newDepot(t, testcluster.Options{Nodes: 5, Copies: 2, MinCopies: 2, Partitions: 1})
+	d.loseMaps()
+	d.cli("recover", "--yes")
+	d.must(d.WaitSettled(d.ctx))
+	d.set("cart", 10, 10, 100)
+	dir, moment := d.backUp(), time.Now().Add(lull)
+	soon(t, "the moment", func() bool { return time.Since(moment) > lull })
+	d.set("cart", 100, 100, 100)
+	replica := d.Named(d.status().Partitions[0].Replicas[0])
+	replica.Freeze()
+	d.await("it leaves the set", func(s *admin.Status) bool {
+		p := s.Partitions[0]
+		return p.Serving && len(p.Replicas) == 1 && p.Replicas[0] != replica.Name && len(p.Absent) == 0 && d.Agrees(s)
+	})
+	row := d.status().Partitions[0]
+	testcluster.KillAtOnce(d.Named(row.Active), d.Named(row.Replicas[0]))
+	replica.Thaw()
+	d.awaitUp(3)
+	d.says("recovered 1 partition", "recover", "--yes")
+	d.says("wrote 10 keys", "restore", dir, "--from", replica.Addr, "--at", fmt.Sprint(moment.UnixMilli()), "--dry-run")
+}
+
+func (d *depot) loseMaps() {
+	testcluster.KillAtOnce(d.Nodes()...)
+	for _, n := range d.Nodes() {
+		d.must(os.Remove(filepath.Join(n.Dir, "raft")))
+		d.must(n.Restart(d.ctx))
+	}
 }

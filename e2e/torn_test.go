@@ -55,7 +55,7 @@ func TestABusyMomentIsRefusedAndAWholeOneNamed(t *testing.T) {
 		return append([]string{"restore", dir, "--from", d.Addrs()[0], "--dry-run", "--at", fmt.Sprint(moment)}, flags...)
 	}
 	out, err := d.RunCLI(d.ctx, at(busy.UnixMilli())...)
-	named := regexp.MustCompile(`whole moments before it are: (\S+Z)`).FindStringSubmatch(fmt.Sprint(out, err))
+	named := regexp.MustCompile(`moments in a lull before it are: (\S+Z)`).FindStringSubmatch(fmt.Sprint(out, err))
 	if err == nil || named == nil {
 		t.Fatalf("got %q and %v", out, err)
 	}

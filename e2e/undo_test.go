@@ -123,7 +123,9 @@ func TestAFlushAllUnderLoadIsUndone(t *testing.T) {
 	// First to the moment when nothing was being written, with a node of the old cluster gone.
 	old.Node(0).Kill()
 	first := testcluster.New(t, testcluster.Options{Nodes: 1, NoInit: true})
-	t.Log(operate(t, first).cli("restore", dir, "--from", from, "--at", quiet.Format(time.RFC3339Nano), "--into", dir+"-quiet"))
+	toQuiet := []string{"restore", dir, "--from", from, "--at", quiet.Format(time.RFC3339Nano), "--into", dir + "-quiet"}
+	operate(t, first).refuses("by several clocks", toQuiet...)
+	t.Log(operate(t, first).cli(append(toQuiet, "--accept-uneven")...))
 	app = gatewayApp(t, first, 0)
 	if got := contents(t, app); !maps.Equal(got, want) || len(want) < 100 {
 		t.Errorf("the %d keys that were restored differ from the %d that were there", len(got), len(want))

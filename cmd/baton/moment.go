@@ -30,7 +30,7 @@ func addMomentFlags(flags *pflag.FlagSet) *moment {
 	flags.Var(&w.from, "from", "client addresses of some nodes of the cluster that has the history since the backup")
 	flags.StringVar(&w.into, "into", "", "new folder for the backup as of --at (default: beside DEST)")
 	flags.BoolVar(&w.dryRun, "dry-run", false, "create no cluster: say how far back --from can go and, with --at, only write that folder")
-	flags.BoolVar(&w.acceptUneven, "accept-uneven", false, "with --from: go to --at though the cluster was busy then, so that a write may be kept without one from just before, or though a recovery may have given up a database")
+	flags.BoolVar(&w.acceptUneven, "accept-uneven", false, "with --from: go to --at by each partition's own clock, though a write may be kept without one from just before, or though a recovery may have given up a database")
 	return w
 }
 

@@ -79,7 +79,7 @@ func composeStatus(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Cens
 		Problems: clusterProblems(m, leader), Partitions: []admin.Partition{}, Databases: []admin.Database{},
 		Consumers: []admin.Consumer{}, RoleChanges: []admin.RoleChange{},
 	}
-	s.ClockSkew, s.Level = float64(m.SkewMs)/1000, m.Level()
+	s.ClockSkew, s.Level, s.LeapEpoch = float64(m.SkewMs)/1000, m.Level(), uint32(max(m.RestoredEpoch, m.LineEpoch))
 	s.Problems, s.Warnings = append(s.Problems, blockedElection(m, leader, censuses)...), warnings(m)
 	if m.Backup != 0 {
 		s.Backup = m.Backup.String()

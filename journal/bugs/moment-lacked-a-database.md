@@ -8,7 +8,8 @@
 
 **Fix.** With the maps and copies gone, nothing says whether it was used. So a moment from before a new map is refused, unless the backup has every database or `--accept-uneven` is given.
 A new map is known by the leap in every partition's epoch of recovery, which released nodes report too.
+That alone refused a moment from before plain recoveries of all partitions, if their epochs had leapt earlier. So status now gives the epoch of the last leap, and a moment after that passes.
 
-**Test.** `TestAMomentBeforeANewMapMayLackADatabase`.
+**Test.** `TestAMomentBeforeANewMapMayLackADatabase` and `TestAMomentAfterANewMapAndBeforeAPlainRecoveryLacksNoDatabase`.
 
-**Cost.** Such a moment needs that flag even if no database was lost. In a cluster whose epochs have leapt before, so does one from before plain recoveries of all its partitions.
+**Cost.** Such a moment needs that flag even if no database was lost. Released nodes do not give the leap, so with them the needless refusal stays.

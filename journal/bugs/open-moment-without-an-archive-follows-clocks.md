@@ -1,4 +1,4 @@
-# A moment that is restored without an archive can hold an effect without its cause
+# A moment that is restored without an archive could hold an effect without its cause
 
 **Found by** the author of [marks](../marks.md) (a model).
 
@@ -11,8 +11,12 @@ That holds for any two writes that are nearer than the clocks can differ, and on
 
 **Fix.** The tool goes only to a lull: all that one partition leaves out must be over a second later than all that the others keep, plus the distance at which it finds the actives' clocks. Otherwise it refuses, and names the last three lulls. `--accept-uneven` gives the old cut, since the alternative on a busy cluster is to lose everything since the backup. The folder records which it is.
 
-**What remains.** The logs do not say how far apart the clocks were. If that was over a second and has been corrected since, the same two runs pass for a lull, and so they would with any fixed margin. `TestKnownIssueClocksThatWereFarApartFeignALull` shows it. Marks in the logs would need a new format level.
+**That was not enough.** The logs do not say how far apart the clocks were. If that was over a second and has been corrected since, the same two runs pass for a lull, and so they would with any fixed margin. Transactions and role changes tie two clocks only at their own moments, and marks in the logs would need a new format level.
 
-**Tests.** `TestNoMomentIsAcceptedWithAnEffectThatLacksItsCause` and `TestABusyMomentIsRefusedAndAWholeOneNamed`.
+**Second fix.** The tool calls a cut whole only if it can prove so. Each branch record names its active's node and run, and says when the partition's time was level with that node's clock. A lull counts if one such clock stamped both sides, and the node has kept those partitions since, because a clock goes back only while its node is active for nothing.
+A cut also needs no clock if it leaves nothing out, adds nothing to a marked backup, or has both sides in one partition. For any other lull the tool gives its length, and asks for `--accept-uneven`.
+It used to stop looking for a partition's next change a second after the moment, which hid just the change whose clock was far ahead. It now reads on until it finds one.
 
-**Cost.** A script that restores a busy moment must add the flag. The tool reads up to a second more of each log, and keeps two times for each second of history.
+**Tests.** `TestClocksThatWereFarApartFeignNoLull` was the case that was expected to fail. `TestNoMomentIsAcceptedWithAnEffectThatLacksItsCause` has 5,000 seeds with clocks up to 20 s apart, moves, lags and steps. `TestAFlushAllUnderLoadIsUndone` and `TestABusyMomentIsRefusedAndAWholeOneNamed` use real processes.
+
+**Cost.** With several nodes, nearly every moment that has writes after it needs the flag, though most lulls are whole. So does a lone node's at format level 3, whose branches name no node. An archive needs none of this.

@@ -50,7 +50,7 @@ type Manifest struct {
 	Databases         []Database `cbor:",omitempty"`
 	// Level is the format level that a cluster needs to hold it. It is stored as the manifest's stamp.
 	Level format.Level `cbor:"-"`
-	// Marked says that all its partitions are at one mark, or in one lull.
+	// Marked says that all its partitions are at one mark, or are proved to be at one moment (lull.go).
 	Marked bool `cbor:",omitempty"`
 	// Source is the backup that this one was brought forward from, if it was, and AtMs the moment that all its partitions are at.
 	Source     partmap.ID `cbor:",omitempty"`

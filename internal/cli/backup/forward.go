@@ -122,7 +122,7 @@ func readSequel(reply any, refused error) (s history.Sequel, _ error) {
 }
 
 // Forward writes the backup as of a moment into a place, which must be new or empty. If it fails it removes its files.
-// It refuses a moment that is in no lull, unless that is accepted.
+// It refuses a moment that it cannot prove whole, unless that is accepted.
 func (r *Reach) Forward(ctx context.Context, at Moment, acceptUneven bool, into string, parallel int, progress *Progress) (*Manifest, error) {
 	switch atMs := at.Ms; {
 	case atMs < r.EarliestMs:
@@ -139,17 +139,16 @@ func (r *Reach) Forward(ctx context.Context, at Moment, acceptUneven bool, into 
 	m.Source, m.AtMs, m.Occurrence, m.From = r.backup.ID, at.Ms, at.Occurrence, r.from
 	return m, m.fill(ctx, func() error {
 		line := newTimeline(r.clocksApartMs)
-		epoch, err := r.forwardAll(ctx, nodes, m, line, progress)
+		edges, epoch, err := r.forwardAll(ctx, nodes, m, line, progress)
 		if err != nil {
 			return err
 		}
+		doubt := line.doubt(edges, r.EarliestMs, at.Ms)
 		if r.mayLackDatabases(epoch) {
-			if m.Marked = false; !acceptUneven {
-				return errMayLackDatabases
-			}
+			doubt = errMayLackDatabases
 		}
-		if !m.Marked && !acceptUneven {
-			return line.refusal(r.EarliestMs, at.Ms)
+		if m.Marked = doubt == nil; !m.Marked && !acceptUneven {
+			return doubt
 		}
 		m.Databases = slices.DeleteFunc(m.Databases, func(d Database) bool { return d.File.Bytes == 0 }) // unused at that moment
 		return m.noteLevel(ctx, r.source.Widened(r.status))
@@ -157,19 +156,22 @@ func (r *Reach) Forward(ctx context.Context, at Moment, acceptUneven bool, into 
 }
 
 var errMayLackDatabases = errors.New("a recovery since that moment made a new map, so it may have given up a database that was first used after the backup: " +
-	"choose a later moment or backup, or if there was no such database, pass --accept-uneven, which also accepts a moment that is in no lull")
+	"choose a later moment or backup, or if there was no such database, pass --accept-uneven, which also accepts a cut by the clocks")
 
 // mayLackDatabases reports whether a new map has come since an epoch. That recovers every partition, with a leap in
 // its epoch, and cannot tell a database that has no copy left from one that was never used.
 func (r *Reach) mayLackDatabases(epoch record.Epoch) bool {
+	if leap := record.Epoch(r.status.LeapEpoch); leap != 0 && leap < epoch {
+		return false
+	}
 	return len(r.backup.Databases) < partmap.Databases-1 && !slices.ContainsFunc(r.status.Partitions, func(p admin.Partition) bool {
 		return record.Epoch(p.Recovered) <= max(epoch, partmap.EpochPast(0))
 	})
 }
 
 // forwardAll writes every partition as of m's moment, and then again those that must step back from there. It returns
-// the lowest epoch that database 0 had then.
-func (r *Reach) forwardAll(ctx context.Context, nodes *actives, m *Manifest, line *timeline, progress *Progress) (record.Epoch, error) {
+// their edges, and the lowest epoch that database 0 had then.
+func (r *Reach) forwardAll(ctx context.Context, nodes *actives, m *Manifest, line *timeline, progress *Progress) (map[int]edge, record.Epoch, error) {
 	var mu sync.Mutex
 	lowest := ^record.Epoch(0)
 	var stops map[int]record.Index
@@ -198,10 +200,9 @@ func (r *Reach) forwardAll(ctx context.Context, nodes *actives, m *Manifest, lin
 		err = nodes.each(ctx, r.status, slices.Collect(maps.Keys(stops)), forward)
 	}
 	if err != nil {
-		return 0, err
+		return nil, 0, err
 	}
-	m.Marked = line.isLull(edges)
-	return lowest, checkPlaces(tails, stops)
+	return edges, lowest, checkPlaces(tails, stops)
 }
 
 // forward writes one partition of m, as of m's moment or an earlier record.

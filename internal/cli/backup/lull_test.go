@@ -2,11 +2,11 @@ package backup
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
-	"example.com/baton/internal/testing/known"
 )
 
 type noKeys struct{}
@@ -16,8 +16,9 @@ func (noKeys) Accept()            {}
 
 // A causalChain is writes to several partitions, each of which has caused the next.
 type causalChain struct {
-	logs  [3]testLog
-	order []int // their partitions
+	logs    [3]testLog
+	actives [3]record.Branch // whose clocks stamp the next writes
+	order   []int            // their partitions
 }
 
 func newCausalChain() *causalChain {
@@ -30,12 +31,12 @@ func newCausalChain() *causalChain {
 
 // write first logs a record that changes nothing, at which a replay must not stop.
 func (c *causalChain) write(p int, timeMs int64) {
-	c.logs[p].branch(timeMs, record.Branch{}).write(timeMs)
+	c.logs[p].branch(timeMs, c.actives[p]).write(timeMs)
 	c.order = append(c.order, p)
 }
 
-// cut reports whether a moment is accepted, and whether each write in it has its cause.
-func (c *causalChain) cut(t *testing.T, line *timeline, atMs int64) (accepted, whole bool) {
+// cut returns the edges at a moment, and whether each write in it has its cause.
+func (c *causalChain) cut(t *testing.T, line *timeline, atMs int64) (_ map[int]edge, whole bool) {
 	edges, kept, total := map[int]edge{}, map[int]record.Seq{}, record.Seq(0)
 	for p, l := range c.logs {
 		r := newReplay(history.Base{Point: record.Point{Index: 1}, TimeMs: 100, Branches: l.branches[:1]}, noKeys{}, Moment{Ms: atMs}, 0)
@@ -54,10 +55,10 @@ func (c *causalChain) cut(t *testing.T, line *timeline, atMs int64) (accepted, w
 		whole = whole && kept[p] > 0
 		kept[p]--
 	}
-	return line.isLull(edges), whole
+	return edges, whole
 }
 
-func TestNoMomentIsAcceptedWithAnEffectThatLacksItsCause(t *testing.T) {
+func TestALullHasNoEffectWithoutItsCauseWhileClocksAreAsNearAsSeen(t *testing.T) {
 	torn, named := 0, 0
 	for seed := range uint64(300) {
 		r, c := rand.New(rand.NewPCG(seed, 0)), newCausalChain()
@@ -69,16 +70,16 @@ func TestNoMomentIsAcceptedWithAnEffectThatLacksItsCause(t *testing.T) {
 			c.write(p, nowMs+aheadMs[p])
 		}
 		line, atMs := newTimeline(seenApartMs), 10_000+r.Int64N(nowMs-10_000)
-		accepted, whole := c.cut(t, line, atMs)
+		edges, whole := c.cut(t, line, atMs)
 		if !whole {
-			if torn++; accepted {
-				t.Errorf("seed %d: %d is accepted", seed, atMs)
+			if torn++; gapsAt(edges).allMs > line.lullMs {
+				t.Errorf("seed %d: %d passes for a lull", seed, atMs)
 			}
 		}
 		for _, ms := range line.lulls(100, atMs) {
 			named++
-			if accepted, whole := c.cut(t, newTimeline(seenApartMs), ms); !accepted || !whole {
-				t.Errorf("seed %d: %d is named, accepted: %v, whole: %v", seed, ms, accepted, whole)
+			if edges, whole := c.cut(t, newTimeline(seenApartMs), ms); gapsAt(edges).allMs <= line.lullMs || !whole {
+				t.Errorf("seed %d: %d is named, gaps: %v, whole: %v", seed, ms, gapsAt(edges), whole)
 			}
 		}
 	}
@@ -87,10 +88,58 @@ func TestNoMomentIsAcceptedWithAnEffectThatLacksItsCause(t *testing.T) {
 	}
 }
 
-func TestKnownIssueClocksThatWereFarApartFeignALull(t *testing.T) {
-	c := newCausalChain()
+func TestClocksThatWereFarApartFeignNoLull(t *testing.T) {
+	c, line := newCausalChain(), newTimeline(0)
 	c.write(0, 12_000)
 	c.write(1, 10_000)
-	accepted, whole := c.cut(t, newTimeline(0), 11_000)
-	known.Issue(t, accepted && !whole, "a write is kept without its cause, whose clock was 2 s ahead and has been corrected since")
+	if edges, whole := c.cut(t, line, 11_000); whole || line.doubt(edges, 100, 11_000) == nil {
+		t.Errorf("whole: %v, or else accepted", whole)
+	}
+}
+
+// Clocks are any distance apart, partitions move and lag, and a node that is active for nothing takes another time.
+func TestNoMomentIsAcceptedWithAnEffectThatLacksItsCause(t *testing.T) {
+	torn, provedLulls := 0, 0
+	for seed := range uint64(5000) {
+		r, c, nowMs := rand.New(rand.NewPCG(seed, 0)), newCausalChain(), int64(100_000)
+		aheadMs := map[uint32]int64{1: r.Int64N(20_000), 2: r.Int64N(20_000)}
+		var lagMs, loggedMs [len(c.logs)]int64
+		stamp := func(p int) int64 {
+			loggedMs[p] = nowMs + aheadMs[c.actives[p].Node] - lagMs[p]
+			return loggedMs[p]
+		}
+		move := func(p int) {
+			to := 1 + r.Uint32N(2)
+			lagMs[p] = min(r.Int64N(4)/3*5000, nowMs+aheadMs[to]-loggedMs[p])
+			c.actives[p] = record.Branch{Node: to, Boot: 1, LevelMs: lagMs[p] << 32}
+			c.logs[p].branch(stamp(p), c.actives[p])
+			if !slices.ContainsFunc(c.actives[:], func(b record.Branch) bool { return b.Node != to }) {
+				aheadMs[3-to] = r.Int64N(20_000)
+			}
+		}
+		for p := range c.logs {
+			move(p)
+		}
+		for range 2 + r.IntN(3) {
+			for range r.IntN(2) * r.IntN(10) {
+				move(r.IntN(len(c.logs)))
+			}
+			p := r.IntN(len(c.logs))
+			nowMs += r.Int64N(3000)
+			c.write(p, stamp(p))
+		}
+		line, atMs := newTimeline(0), 100_000+r.Int64N(25_000)
+		edges, whole := c.cut(t, line, atMs)
+		switch accepted := line.doubt(edges, 100, atMs) == nil; {
+		case accepted && !whole:
+			t.Errorf("seed %d: %d is accepted", seed, atMs)
+		case !whole:
+			torn++
+		case accepted && gapsAt(edges).allMs != endless:
+			provedLulls++
+		}
+	}
+	if torn == 0 || provedLulls == 0 {
+		t.Errorf("%d moments were torn, and %d lulls proved", torn, provedLulls)
+	}
 }

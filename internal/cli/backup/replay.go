@@ -37,7 +37,6 @@ type replay struct {
 
 	read   record.Point
 	branch record.BranchID // of the last record read
-	readMs int64           // likewise
 	passed bool            // some record was after the moment
 	ended  int             // how many of base's loans those have ended
 }
@@ -96,13 +95,13 @@ func (r *replay) add(s *history.Sequel) (done bool, err error) {
 		if changes && r.seeksEdge() {
 			r.noteChange(stamp{rec.TimeMs(), rec.TimeMs() - s.Branches.SkewAt(r.read.Index)})
 		}
-		r.readMs = rec.TimeMs()
 	}
 	r.branch = s.Branches.At(r.read.Index)
 	skewMs := s.Branches.SkewAt(r.read.Index)
 	mayRecur := slices.ContainsFunc(s.Branches, func(b record.Branch) bool { return b.Index > r.read.Index && b.SkewMs > skewMs })
-	unsure := r.skipped != nil && r.read.Index < r.skipped.LedgerAt || r.ended < len(r.base.Ledger.Loans) ||
-		r.seeksEdge() && r.readMs-r.base.Branches.SkewAt(r.base.Index) <= r.at.Ms+r.timeline.lullMs
+	unsure := r.skipped != nil && r.read.Index < r.skipped.LedgerAt || r.ended < len(r.base.Ledger.Loans) || r.seeksEdge()
+	r.edge.lastIn.findClock(s.Branches)
+	r.edge.firstOut.findClock(s.Branches)
 	r.tail.loans, r.tail.debts = r.base.Ledger.Loans, r.base.Ledger.Debts
 	r.tail.atTheGap = r.skipped != nil && r.base.Index == r.skippedAfter
 	return r.read.Index >= s.Saved || r.passed && !unsure && (!mayRecur || r.at.Occurrence == First), nil
@@ -113,17 +112,17 @@ func commitsChanges(rec record.Record) bool {
 		slices.ContainsFunc(rec.Debt(0).Shares, func(s record.Share) bool { return len(s.Changes) > 0 })
 }
 
-func (r *replay) seeksEdge() bool { return r.timeline != nil && r.edge.firstOut == stamp{} }
+func (r *replay) seeksEdge() bool { return r.timeline != nil && r.edge.firstOut.index == 0 }
 
 // noteChange is for the last record read.
 func (r *replay) noteChange(at stamp) {
-	if at != r.edge.lastIn {
+	if at != r.edge.lastIn.stamp {
 		r.timeline.add(at)
 	}
 	if r.base.Index == r.read.Index {
-		r.edge.lastIn = at
+		r.edge.lastIn = change{stamp: at, index: r.read.Index}
 	} else {
-		r.edge.firstOut = at
+		r.edge.firstOut = change{stamp: at, index: r.read.Index}
 	}
 }
 

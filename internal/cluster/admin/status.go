@@ -26,6 +26,9 @@ type Status struct {
 	// ClockSkew is how far the clock by which deadlines are kept is ahead of the time of day, in seconds.
 	// It is zero unless the nodes' clocks have been corrected.
 	ClockSkew float64 `json:"clock_skew"`
+	// LeapEpoch is that to which all partitions last leapt, at a restore or with a new map. It is 0 if they never have,
+	// and from nodes up to release 0.4.0.
+	LeapEpoch uint32 `json:"leap_epoch,omitempty"`
 	// Level is the cluster's format level. A node of release 0.3 leaves it out.
 	Level   format.Level `json:"level"`
 	Upgrade *Upgrade     `json:"upgrade,omitempty"` // nil at the latest level
