@@ -181,13 +181,17 @@ func TestImportReplacesNothingWithASourceThatIsFlushedBeforeItsSnapshot(t *testi
 
 func TestImportReplacesNothingWithASourceThatHasLostAllItsKeysSinceItWasAsked(t *testing.T) {
 	m := newMove(t)
-	app, empty := m.baton(0), m.source()
+	app, empty, slow := m.baton(0), m.source(), m.source("--repl-diskless-sync-delay", "600")
 	cluster, _ := m.startRedisCluster(1)
 	cart := keyOn(0, 3)
 	for name, lose := range map[string]func(*redis.Client){
-		"reset":             func(c *redis.Client) { m.do(c, "FLUSHALL", "CONFIG RESETSTAT") },
-		"deleted":           func(c *redis.Client) { m.do(c, "DEL "+cart) },
-		"reset and written": func(c *redis.Client) { m.do(c, "FLUSHALL", "CONFIG RESETSTAT", "SET session 1") },
+		"reset":               func(c *redis.Client) { m.do(c, "FLUSHALL", "CONFIG RESETSTAT") },
+		"deleted":             func(c *redis.Client) { m.do(c, "DEL "+cart+" {"+cart+"}a {"+cart+"}b") },
+		"reset and written":   func(c *redis.Client) { m.do(c, "FLUSHALL", "CONFIG RESETSTAT", "SET session 1") },
+		"deleted and written": func(c *redis.Client) { m.do(c, "DEL "+cart+" {"+cart+"}a {"+cart+"}b", "SET session 1") },
+		"replica for a moment": func(c *redis.Client) { // a sync that is broken off empties it, as DEL does here
+			m.do(c, "REPLICAOF "+strings.ReplaceAll(slow.Addr, ":", " "), "REPLICAOF NO ONE", "DEBUG CHANGE-REPL-ID", "DEL "+cart, "SET session 1")
+		},
 		"slot": func(c *redis.Client) {
 			m.do(c, fmt.Sprint("CLUSTER FLUSHSLOT ", c.ClusterKeySlot(m.ctx, cart).Val()), "SET {b} 1")
 		},
@@ -199,12 +203,12 @@ func TestImportReplacesNothingWithASourceThatHasLostAllItsKeysSinceItWasAsked(t 
 	} {
 		c, url := cluster.Clients[0], "redis://baton@"+cluster.Servers[0].Addr
 		if name != "slot" {
-			s := m.source()
+			s := m.source("--enable-debug-command", "yes")
 			c, url = s.client, s.url
 		} else if *redisProgram != "valkey-server" { // Redis lacks that command
 			continue
 		}
-		m.do(c, "SET "+cart+" 1", "CONFIG SET repl-diskless-sync-delay 600")
+		m.do(c, "MSET "+cart+" 1 {"+cart+"}a 1 {"+cart+"}b 1", "CONFIG SET repl-diskless-sync-delay 600")
 		m.do(app, "SET "+cart+" 1")
 		importing := m.start("import", "--replace", "--until", "now", url)
 		m.awaitPSYNC(c)
@@ -301,5 +305,41 @@ func TestImportLoadsTheFileThatItChecked(t *testing.T) {
 	m.do(s.client, "FLUSHALL", "SAVE")
 	if m.must(importing.wait()); app.Get(m.ctx, "cart").Val() != "1" {
 		t.Error("the last copy is gone")
+	}
+}
+
+func TestImportThatIsStoppedBeforeItsSnapshotSaysThatItChangedNothing(t *testing.T) {
+	m := newMove(t)
+	s, app := m.source("--repl-diskless-sync-delay", "600"), m.baton(0)
+	m.do(app, "SET cart 1")
+	importing := m.start("import", "--replace", s.url)
+	m.awaitPSYNC(s.client)
+	importing.signal(syscall.SIGTERM)
+	if importing.fails("the cluster is as it was"); app.Get(m.ctx, "cart").Val() != "1" {
+		t.Error("the old key is gone")
+	}
+}
+
+func TestImportThatStopsAtAFlushSaysThatItHasReplacedKeys(t *testing.T) {
+	m := newMove(t)
+	s, app := m.source(), m.baton(0)
+	m.do(app, "SET old 1")
+	m.do(s.client, "SET new 1")
+	importing := m.start("import", "--replace", s.url)
+	importing.await("msg=following")
+	m.do(s.client, "FLUSHALL")
+	importing.fails("anything but the keys from before --replace")
+}
+
+func TestImportMirrorsASourceThatIsEmptiedBeforeItsSnapshot(t *testing.T) {
+	m := newMove(t)
+	s, app := m.source("--repl-diskless-sync-delay", "600"), m.baton(0)
+	m.do(s.client, "SET cart 1")
+	m.do(app, "SET cart 1")
+	importing := m.start("import", "--replace", "--mirror", "--until", "now", s.url)
+	m.awaitPSYNC(s.client)
+	m.do(s.client, "FLUSHALL", "CONFIG SET repl-diskless-sync-delay 0")
+	if m.must(importing.wait()); succeeds(app.DBSize(m.ctx).Result())(t) != 0 {
+		t.Error("the old key is left")
 	}
 }

@@ -13,7 +13,9 @@ The next got past that with `CONFIG RESETSTAT`, and by following an empty server
 
 Those checks are now one, made once the snapshot has come, against the import's first survey. The server must be the same process, not promoted since, with counts that were not reset, and must have run none of the commands at which its stream would stop the import.
 Receiving the snapshot whole cannot replace this check, since that of an emptied server is whole. We dropped the check for an empty snapshot too, and a fifth tester (a model) lost all keys by a `REPLICAOF` that was broken off, which no count shows. So it is back, and counts a way back's keys on both sides.
+A sixth (a model) added one write to that. So the counts of the commands that make a primary a replica are now compared too, which no number of writes hides. For losses that have no count of their own, the snapshot must have at least half as many keys as the first survey found. A smaller `DEL` is an ordinary write, which the stream would have repeated.
+With `--mirror`, the check for an empty snapshot crashed the import, since it returned neither a snapshot nor an error (`TestImportMirrorsASourceThatIsEmptiedBeforeItsSnapshot`).
 
 **Test.** `TestImportReplacesNothingWithASourceThatHasLostAllItsKeysSinceItWasAsked`, `TestImportReplacesKeysWithASourceThatHasOnlyThoseOfAWayBack`, `TestImportReplacesNothingWithASourceThatIsFlushedBeforeItsSnapshot`, `TestImportReplacesNothingWithASourceThatHasRestarted`, and a case of `TestImportFromFiles`.
 
-**Cost.** A failover of the source, a reset of its counts, or a flush of any of its databases, before its first snapshot also stops such an import.
+**Cost.** A failover of the source, a reset of its counts, a flush of any of its databases, a `REPLICAOF NO ONE`, or the expiry of most of its keys, before its first snapshot also stops such an import.

@@ -52,6 +52,7 @@ type job struct {
 	followed, copied         atomic.Int64 // writes, and the keys that were copied in their place
 	deleted                  atomic.Int64 // old keys
 	searched                 atomic.Int64 // keys, for untold changes
+	changing                 atomic.Bool  // the cluster may no longer be as it was
 }
 
 // Run returns a summary, or an error unless the cluster holds all of the source.
@@ -75,7 +76,7 @@ func Run(ctx context.Context, opts Options) (summary string, err error) {
 		err = j.target.checkWhole(ending)
 	}
 	if err != nil {
-		return "", err
+		return "", j.explainStop(ctx, err)
 	}
 	summary = "loaded " + count(j.loaded.Load(), "key")
 	if n := j.expired.Load(); n > 0 {
@@ -104,3 +105,14 @@ func count(n int64, noun string) string {
 }
 
 var errStopped = errors.New("stopped with only part of the data loaded: run it again with --replace")
+
+// explainStop says in what state a signal has left the cluster, if that is what caused an error.
+func (j *job) explainStop(stop context.Context, err error) error {
+	switch {
+	case stop.Err() == nil || !errors.Is(err, errStopped) && !errors.Is(err, stop.Err()) && !errors.Is(err, context.Cause(stop)):
+		return err
+	case j.changing.Load():
+		return errStopped
+	}
+	return errors.New("stopped before it deleted or loaded anything, so the cluster is as it was")
+}

@@ -59,6 +59,7 @@ func clip(key string) string { return key[:min(len(key), 200)] }
 // load writes a snapshot's keys to the cluster. It calls before with each key, which may wrap the key's value, and leave with those that do not fit.
 // With over, the cluster may have older keys of the same names. Unless stop ends, none of its writes is still on its way when it returns.
 func (j *job) load(stop context.Context, f *rdb.File, over bool, before func(*rdb.Key) (redisio.Value, error), leave func(keyID, error)) error {
+	j.changing.Store(true)
 	group, ctx := errgroup.WithContext(stop)
 	b := newBundler(ctx, group, j)
 	err := j.bundleKeys(b, f, over, before, leave)

@@ -35,6 +35,7 @@ func (j *job) hasOldKeys(ctx context.Context) (has bool, _ error) {
 }
 
 func (j *job) deleteOldKeys(ctx context.Context) error {
+	j.changing.Store(true)
 	return j.target.withDatabases(ctx, func(c *redisio.Conn, databases []int) error {
 		return eachKey(c, databases, func(_ int, key []byte) error {
 			c.AddReplacement(key)
@@ -75,8 +76,8 @@ func (r *replacement) callOff() bool {
 	return !r.begun
 }
 
-// emptying has the commands at which the stream would stop the import, as the source's counts name them.
-var emptying = []string{"flushall", "flushdb", "swapdb", "sflush", "cluster|flushslot"}
+// emptying has the commands at which the stream would stop the import, or would break, as the source's counts name them.
+var emptying = []string{"flushall", "flushdb", "swapdb", "sflush", "cluster|flushslot", "replicaof", "slaveof", "failover", "cluster|replicate"}
 
 // checkNotEmptied stands in for the stream, which tells nothing of the time before the snapshot, and is unread until
 // that is loaded.
@@ -111,8 +112,8 @@ func (s *shard) receive(ctx context.Context, link io.Reader, held *spool) (sent,
 	}); err != nil {
 		return nil, nil, err
 	}
-	if keys == 0 && len(s.atFirst.Keys) > 0 { // some losses show in no count
-		return nil, nil, s.keep("its snapshot is empty, though it was not when the import began, so it may have lost keys")
+	if had := (redisio.Primaries{s.atFirst}).Keys(); 2*keys < had && !s.Mirror { // some losses show in no count
+		return nil, nil, s.keep(fmt.Sprintf("its snapshot has %s, of %d when the import began, so it may have lost keys", count(keys, "key"), had))
 	}
 	_ = held.add(nil, io.EOF)
 	if r.awaited.Add(-1) == 0 && r.begin() {
