@@ -448,6 +448,17 @@ func TestAGatewayReloadsIfItsSuccessorFails(t *testing.T) {
 	soon(t, "the reload", func() bool { return timesLogged(t, g, "reloaded") == 1 })
 }
 
+func TestAGatewayReloadsIfItsSuccessorCannotRun(t *testing.T) {
+	c := testcluster.New(t, testcluster.Options{Nodes: 1, Partitions: 1})
+	g := succeeds(c.NewGateway(testcluster.HandoverFlag, "--supervise"))(t)
+	g.Binary = filepath.Join(t.TempDir(), "baton")
+	noError(t, os.Symlink(c.Command(t.Context()).Path, g.Binary))
+	noError(t, g.Restart(t.Context()))
+	noError(t, os.Remove(g.Binary))
+	noError(t, syscall.Kill(g.Pid(), syscall.SIGUSR2))
+	soon(t, "the reload", func() bool { return timesLogged(t, g, "reloaded") == 1 })
+}
+
 func TestASupervisorReplacesItsGatewayAndEndsWithTheLast(t *testing.T) {
 	_, g := replaceable(t, "--supervise")
 	ctx, app, crew := t.Context(), steadfast(t, redis.Options{Addr: g.Addr}), newCrew(t)

@@ -162,6 +162,7 @@ func supervise(ctx context.Context, hangups chan os.Signal, log *slog.Logger) er
 			forgetExited(wards)
 			if next, err := startWard(quit, hangups, nil); err != nil {
 				log.Error("cannot start a successor, so the gateway stays", "error", err)
+				reload() // a hangup was ignored meanwhile, if there was one
 			} else {
 				wards[next], newest, serving = true, next, serving+1
 			}
