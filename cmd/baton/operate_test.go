@@ -189,3 +189,23 @@ func execute(ctx context.Context, args, stdin string) (string, error) {
 	err := root.ExecuteContext(ctx)
 	return out.String(), err
 }
+
+func TestARemovalThatIsRefusedCallsItsDrainOff(t *testing.T) {
+	refusal := errors.New("ERR partition 1 is waiting")
+	for plan, undo := range map[string][]step{"ab": {{"undrain a", nil}}, "bc": nil} { // in the second it was drained before
+		script := []step{{"status", cluster("ab", plan)}, {"drain a", offA}, {"status", cluster("bc", "bc")}, {"remove a", refusal}}
+		if _, err := converse(t.Context(), t, "remove a", "", append(script, undo...)...); !strings.Contains(fmt.Sprint(err), "is waiting") {
+			t.Errorf("it ended with %v", err)
+		}
+	}
+}
+
+func TestARemovalTellsOfTheNodesOrphans(t *testing.T) {
+	before, after := cluster("ab", "ab"), cluster("bc", "bc")
+	before.Nodes[0].Orphans, after.Nodes = 2, after.Nodes[1:]
+	out, err := converse(t.Context(), t, "remove a", "",
+		step{"status", before}, step{"drain a", offA}, step{"status", cluster("bc", "bc")}, step{"remove a", nil}, step{"status", after})
+	if err != nil || !strings.Contains(out, "2 files with changes that a recovery gave up") {
+		t.Errorf("it said %q, and ended with %v", out, err)
+	}
+}

@@ -165,18 +165,25 @@ func (o *Operator) Remove(ctx context.Context, name string, dryRun bool) error {
 		}
 		return err
 	}
-	up := status.Nodes[i].Up
-	if up {
+	node := status.Nodes[i]
+	if node.Up {
 		if err := o.Replan(ctx, admin.Request{Op: admin.OpDrain, Node: name, DryRun: dryRun}); err != nil {
 			return unfinished(err)
 		}
 	}
-	if !up || !dryRun { // a dry run has drained nothing, so this would be refused
+	if !node.Up || !dryRun { // a dry run has drained nothing, so this would be refused
 		// The request is repeated if its answer is lost, as when the node that passed it on is the one that exits.
 		err := o.request(ctx, admin.Request{Op: admin.OpRemove, Node: name, DryRun: dryRun}, nil)
 		if err != nil && !errors.Is(err, client.Refusal(admin.NoSuchNode(name).Error())) {
+			if node.Up && !node.Drained && errors.As(err, new(client.Refusal)) {
+				return o.undoDrain(ctx, name, err)
+			}
 			return unfinished(err)
 		}
+	}
+	if node.Orphans > 0 { // status will no longer warn of them
+		o.printf("the folder of %s has %s with changes that a recovery gave up: read them there with baton orphans before you delete it\n",
+			Printable(name), count(node.Orphans, "file"))
 	}
 	if dryRun {
 		o.printf("would remove %s\n", Printable(name))
@@ -190,4 +197,12 @@ func (o *Operator) Remove(ctx context.Context, name string, dryRun bool) error {
 	}
 	o.printf("%s is removed\n", Printable(name))
 	return nil
+}
+
+// undoDrain gives a node its roles back, after its removal has been refused.
+func (o *Operator) undoDrain(ctx context.Context, name string, refusal error) error {
+	if err := o.request(ctx, admin.Request{Op: admin.OpUndrain, Node: name}, nil); err != nil {
+		return fmt.Errorf("%w; it may stay drained until you run baton undrain: %w", refusal, err)
+	}
+	return fmt.Errorf("%w; its drain is called off", refusal)
 }
