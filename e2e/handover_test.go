@@ -438,25 +438,30 @@ func TestAGatewayStaysIfItsSuccessorIsNoGood(t *testing.T) {
 	noError(t, g.Restart(ctx)) // over the socket that a kill has left
 }
 
-// The supervisor cannot hear a hangup while it starts a successor.
-func TestAGatewayReloadsIfItsSuccessorFails(t *testing.T) {
-	_, g := replaceable(t, "--supervise")
-	socket := filepath.Join(g.Dir, "handover")
-	soon(t, "the socket", func() bool { return os.Remove(socket) == nil })
-	noError(t, os.WriteFile(socket, nil, 0o600))
-	noError(t, syscall.Kill(g.Pid(), syscall.SIGUSR2))
-	soon(t, "the reload", func() bool { return timesLogged(t, g, "reloaded") == 1 })
-}
-
-func TestAGatewayReloadsIfItsSuccessorCannotRun(t *testing.T) {
+func TestAGatewayWhoseSuccessorFailsReloadsJustWhenAsked(t *testing.T) {
 	c := testcluster.New(t, testcluster.Options{Nodes: 1, Partitions: 1})
 	g := succeeds(c.NewGateway(testcluster.HandoverFlag, "--supervise"))(t)
 	g.Binary = filepath.Join(t.TempDir(), "baton")
 	noError(t, os.Symlink(c.Command(t.Context()).Path, g.Binary))
 	noError(t, g.Restart(t.Context()))
+	socket := filepath.Join(g.Dir, "handover")
+	soon(t, "the socket", func() bool { return os.Remove(socket) == nil })
+	noError(t, os.WriteFile(socket, nil, 0o600))
+	asked := 0
+	failSaying := func(failure string) {
+		for i := range 40 {
+			noError(t, syscall.Kill(g.Pid(), syscall.SIGUSR2))
+			if i%4 == 3 || i >= 20 {
+				asked++
+				noError(t, syscall.Kill(g.Pid(), syscall.SIGHUP))
+			}
+			soon(t, "the failure", func() bool { return timesLogged(t, g, failure) > i })
+			soon(t, "a reload for each hangup", func() bool { return timesLogged(t, g, "reloaded") == asked })
+		}
+	}
+	failSaying("baton: ")
 	noError(t, os.Remove(g.Binary))
-	noError(t, syscall.Kill(g.Pid(), syscall.SIGUSR2))
-	soon(t, "the reload", func() bool { return timesLogged(t, g, "reloaded") == 1 })
+	failSaying("cannot start a successor")
 }
 
 func TestASupervisorReplacesItsGatewayAndEndsWithTheLast(t *testing.T) {

@@ -6,8 +6,11 @@
 
 **Cause.** The supervisor passed the signal to a process that did not listen for it yet.
 
-**Fix.** A gateway starts with that signal ignored, until it listens. It reads its users and certificates afterwards, so it misses nothing. The supervisor ignores the signal too while it forks, and the next tester (a model) lost 19 of 40 reloads that way, beside a successor that failed. So the old gateway then reloads. A third (a model) lost 16 of 40 beside a successor that could not be executed, whose path lacked that reload.
+**Fix.** The supervisor holds a hangup back until the gateway says, through a pipe, that it listens.
 
-**Test.** `TestAHangupKillsNoGatewayThatIsStillStarting`, `TestAGatewayReloadsIfItsSuccessorFails`, `TestAGatewayReloadsIfItsSuccessorCannotRun`.
+At first a gateway started with the signal ignored. For that the supervisor had to ignore it too while it forked, and the next tester (a model) lost 19 of 40 reloads that way, beside a successor that failed. We then had the old gateway reload after every such failure.
+A third tester (a model) lost 16 of 40 beside a successor that could not be executed. That tester also showed that the unasked reload gave the old gateway the very TLS settings at which its successor had failed, so that it could dial no node again.
 
-**Cost.** A failed handover reloads the users unasked.
+**Tests.** `TestAHangupKillsNoGatewayThatIsStillStarting` and `TestAGatewayWhoseSuccessorFailsReloadsJustWhenAsked`.
+
+**Cost.** A gateway of an earlier release says nothing, so it gets a hangup no sooner than 10 s after its start. A hangup that is sent past the supervisor, as to its whole group, can kill a gateway in its first milliseconds, like any program.

@@ -57,6 +57,9 @@ type gatewayProcess struct {
 func RunGateway(ctx context.Context, s *GatewaySettings, memory *settings.Memory, version string, logTo io.Writer) (err error) {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
+	if s.supervised {
+		tellSupervisorToSendHangups()
+	}
 	if err := s.check(); err != nil {
 		return err
 	}

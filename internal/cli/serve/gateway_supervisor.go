@@ -22,13 +22,21 @@ import (
 
 // A handover ends the process that systemd or a container's runtime watches. So with --supervise that process only
 // starts gateways, and passes signals on to them. Each has a socket to it, as descriptor 3. The gateway shuts that when
-// it retires, and stops when it is shut from the other end.
+// it retires, and stops when it is shut from the other end. Its standard input is a pipe, to which it writes
+// once it listens for hangups. Until then one would kill it, so the supervisor holds them back.
 
 const supervisedFlag, supervisorSocket = "supervised", 3
 
 // leastLife is how long a gateway must have run for its crash to be hidden. The input of one that has crashed may be
 // what crashes the next.
 const leastLife = time.Second
+
+// longestDeaf is how long hangups are held back from a gateway of an earlier release, which does not say that it listens.
+const longestDeaf = 10 * time.Second
+
+func tellSupervisorToSendHangups() {
+	_, _ = os.Stdin.Write([]byte{0}) // an earlier release's supervisor gives no pipe
+}
 
 func unixConn(f *os.File) (*net.UnixConn, error) {
 	defer f.Close()
@@ -89,35 +97,40 @@ const GatewaySalvaged = "took the connections of a gateway that crashed"
 
 // ward is a gateway, as its supervisor sees it.
 type ward struct {
-	cmd    *exec.Cmd
-	began  time.Time
-	socket *net.UnixConn
-	store  *handover.Store // once it has quit
-	exited chan struct{}
+	cmd     *exec.Cmd
+	began   time.Time
+	socket  *net.UnixConn
+	store   *handover.Store // once it has quit
+	exited  chan struct{}
+	hangups chan struct{} // has one that is yet to be passed on
 }
 
 // startWard runs the program by the name that this one was run by, so it finds one that has been installed since.
 // The ward is sent to quit when it retires or dies. Left is the store of one that has crashed, or nil.
-func startWard(quit chan<- *ward, hangups chan<- os.Signal, left *handover.Store) (*ward, error) {
+func startWard(quit chan<- *ward, left *handover.Store) (*ward, error) {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0)
 	if err != nil {
 		return nil, err
 	}
 	unix.CloseOnExec(pair[0])
 	unix.CloseOnExec(pair[1])
-	w := &ward{cmd: exec.Command(os.Args[0], append(os.Args[1:], "--"+supervisedFlag)...), exited: make(chan struct{})}
+	w := &ward{cmd: exec.Command(os.Args[0], append(os.Args[1:], "--"+supervisedFlag)...), exited: make(chan struct{}), hangups: make(chan struct{}, 1)}
 	theirs := os.NewFile(uintptr(pair[1]), "supervisor")
 	defer theirs.Close()
 	if w.socket, err = unixConn(os.NewFile(uintptr(pair[0]), "gateway")); err != nil {
 		return nil, err
 	}
 	w.began, w.cmd.ExtraFiles, w.cmd.Stdout, w.cmd.Stderr = time.Now(), []*os.File{theirs}, os.Stdout, os.Stderr
-	// The ward inherits this, so a hangup cannot kill it before it listens for them. It reads its files after that.
-	signal.Ignore(syscall.SIGHUP)
-	defer signal.Notify(hangups, syscall.SIGHUP)
-	if err := w.cmd.Start(); err != nil {
+	listening, tell, err := os.Pipe()
+	if err != nil {
 		return nil, errors.Join(err, w.socket.Close())
 	}
+	defer tell.Close()
+	w.cmd.Stdin = tell
+	if err := w.cmd.Start(); err != nil {
+		return nil, errors.Join(err, w.socket.Close(), listening.Close())
+	}
+	go w.passHangups(listening)
 	go func() {
 		w.store = handover.Collect(w.socket, left)
 		quit <- w
@@ -127,6 +140,27 @@ func startWard(quit chan<- *ward, hangups chan<- os.Signal, left *handover.Store
 		close(w.exited)
 	}()
 	return w, nil
+}
+
+func (w *ward) reload() {
+	select {
+	case w.hangups <- struct{}{}:
+	default:
+	}
+}
+
+func (w *ward) passHangups(listening *os.File) {
+	_ = listening.SetReadDeadline(w.began.Add(longestDeaf))
+	_, _ = listening.Read(make([]byte, 1))
+	_ = listening.Close()
+	for {
+		select {
+		case <-w.hangups:
+			_ = w.cmd.Process.Signal(syscall.SIGHUP) // it may have exited
+		case <-w.exited:
+			return
+		}
+	}
 }
 
 // supervise returns once ctx has ended, or no gateway is left that has not retired. It stops them all first.
@@ -141,37 +175,31 @@ func supervise(ctx context.Context, hangups chan os.Signal, log *slog.Logger) er
 			<-w.exited
 		}
 	}()
-	newest, err := startWard(quit, hangups, nil)
+	first, err := startWard(quit, nil)
 	if err != nil {
 		return err
 	}
-	wards[newest] = true
-	reload := func() {
-		for w := range wards {
-			_ = w.cmd.Process.Signal(syscall.SIGHUP) // it may have exited
-		}
-	}
+	wards[first] = true
 	orphaned := false // a gateway has crashed beside its successor, which may fail for that
 	for serving := 1; ; {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-hangups:
-			reload()
+			for w := range wards {
+				w.reload()
+			}
 		case <-replacements:
 			forgetExited(wards)
-			if next, err := startWard(quit, hangups, nil); err != nil {
+			if next, err := startWard(quit, nil); err != nil {
 				log.Error("cannot start a successor, so the gateway stays", "error", err)
-				reload() // a hangup was ignored meanwhile, if there was one
 			} else {
-				wards[next], newest, serving = true, next, serving+1
+				wards[next], serving = true, serving+1
 			}
 		case w := <-quit:
 			if serving > 1 {
 				serving, orphaned = serving-1, orphaned || w.store.Has(handover.Plain)
-				if w.store.Close(); w == newest { // only it has read what a hangup during its start was for
-					reload()
-				}
+				w.store.Close()
 				continue
 			}
 			_ = w.socket.CloseWrite()
@@ -184,7 +212,7 @@ func supervise(ctx context.Context, hangups chan os.Signal, log *slog.Logger) er
 				return fmt.Errorf("the gateway has ended: %s", w.cmd.ProcessState)
 			}
 			log.Error("the gateway has crashed, so another is started", "outcome", w.cmd.ProcessState.String())
-			next, err := startWard(quit, hangups, w.store)
+			next, err := startWard(quit, w.store)
 			if err != nil {
 				return err
 			}
