@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/testing/simhost"
 )
 
@@ -277,6 +279,33 @@ func TestUnsubscribeIsNotAnsweredByADeposedActive(t *testing.T) {
 	w.pass(100 * ms)
 	w.HealAll()
 	sub.expect(message("a", "last"), `*[$"unsubscribe"…`)
+}
+
+// Nor may it say that messages are lost, when it is given a place in its successor's log.
+func TestOnlyTheTrueActiveSaysThatAPlaceIsLost(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	from := fmt.Sprint("LISTEN.FROM ", resp.Slot([]byte("a"))*partitions/partmap.Slots)
+	deposed, stale := w.active("a"), w.dialer("a")().says("HELLO 3", "%…")
+	deposed.Process().Pause()
+	others := slices.DeleteFunc(slices.Clone(w.machines), func(m *simhost.Machine) bool { return m == deposed })
+	for _, m := range others {
+		w.Cut(deposed, m)
+	}
+	w.dial().says("PUBLISH a x", ":0")
+	var place string
+	for _, m := range others {
+		c := w.dialFrom(w.clients, m.Name()+":7000").says("HELLO 3", "%…", from+" 1 0 0", "+OK")
+		if at := c.next().Parts; at[0].Text == "at" {
+			place = at[6].Text + " " + at[2].Text + " 0"
+			c.expect(">[+at…").says(from+" 2 0 0 "+at[6].Text+" 999 0", "+OK").expect(">[+lost…")
+		}
+	}
+	stale.send(from+" 1 0 0 "+place, from+" 1 7 0 "+place)
+	w.pass(ms)
+	deposed.Process().Resume()
+	w.pass(100 * ms)
+	w.HealAll()
+	stale.expect("+OK", "+OK", ">[+retry…")
 }
 
 func TestManyChannelsAreListed(t *testing.T) {

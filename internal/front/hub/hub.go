@@ -107,6 +107,9 @@ type ear struct {
 	until record.Index
 	ask   uint64
 	gate  *partition.Gate
+	// lost says that this log cannot go on from its place. It is told only that, and only once the gate has opened, since
+	// the place may be in a successor's log.
+	lost bool
 }
 
 // Hearing is the arguments of LISTEN.FROM.
@@ -207,6 +210,9 @@ func (h *Hub) hear(l *Listener, q Hearing) {
 		h.remove(e)
 		e = nil
 	}
+	if e != nil && e.lost {
+		return
+	}
 	t, begins := h.tapOf(q.Partition), e == nil
 	if t == nil {
 		l.Mailbox.Put((&pubsub.Notice{Word: pubsub.Retry, Partition: int(q.Partition), Tag: q.Tag}).Push())
@@ -227,8 +233,7 @@ func (h *Hub) hear(l *Listener, q Hearing) {
 	}
 	switch {
 	case o.Lost:
-		h.end(e, pubsub.Lost)
-		return
+		e.lost = true
 	case o.Later:
 		h.end(e, pubsub.Retry)
 		return
@@ -243,7 +248,7 @@ func (h *Hub) hear(l *Listener, q Hearing) {
 	if !e.owed {
 		e.owed, e.until, t.asking = true, o.Saved, append(t.asking, e)
 	}
-	if q.Ask != 0 {
+	if q.Ask != 0 || e.lost {
 		if e.until, e.gate = t.Latest(); e.gate == nil {
 			h.end(e, pubsub.Retry)
 			return
@@ -349,7 +354,7 @@ func (t *tap) tellPlaces(bytesRead int) {
 	}
 	t.untold, t.toldAt = 0, logged
 	for _, e := range t.ears {
-		if e.place.Record < t.next && !e.listener.Mailbox.Full() {
+		if e.place.Record < t.next && !e.lost && !e.listener.Mailbox.Full() {
 			e.catchUp()
 			e.tell(pubsub.At, 0)
 		}
@@ -358,7 +363,7 @@ func (t *tap) tellPlaces(bytesRead int) {
 
 // answer tells their places to the ears that are owed one, and need wait no longer.
 func (h *Hub) answer(t *tap) {
-	var refused []*ear
+	var refused, lost []*ear
 	t.asking = slices.DeleteFunc(t.asking, func(e *ear) bool {
 		var v partition.Verdict
 		if e.until >= t.next {
@@ -366,17 +371,24 @@ func (h *Hub) answer(t *tap) {
 		} else if e.gate != nil {
 			v = e.gate.Poll(t, h.host.Now()) // if no lease comes, the stream ends
 		}
-		if v.Outcome == partition.Go {
+		switch {
+		case v.Outcome == partition.Wait:
+		case v.Outcome != partition.Go:
+			refused = append(refused, e)
+		case e.lost:
+			lost = append(lost, e)
+		default:
 			e.catchUp()
 			e.tell(pubsub.At, e.ask)
 			e.owed, e.ask, e.gate = false, 0, nil
-		} else if v.Outcome != partition.Wait {
-			refused = append(refused, e)
 		}
 		return !e.owed
 	})
 	for _, e := range refused {
 		h.end(e, pubsub.Retry)
+	}
+	for _, e := range lost {
+		h.end(e, pubsub.Lost)
 	}
 }
 
@@ -408,7 +420,7 @@ func (h *Hub) push(t *tap, place pubsub.Place, m *record.Message) {
 	var push *pubsub.Push
 	for _, l := range h.hearers {
 		switch e := l.ears[t.Partition()]; {
-		case e == nil || place.Before(e.place) || !command.AllowsMessage(l.limits, m):
+		case e == nil || e.lost || place.Before(e.place) || !command.AllowsMessage(l.limits, m):
 		case l.Mailbox.Full():
 			h.end(e, pubsub.Retry)
 		default:
