@@ -12,7 +12,19 @@
 
 **Cost.** No further wait. A node keeps about 4 MiB of its latest counts. They travel in a field that v0.4.0 leaves empty and ignores, so beside that release the count is as before.
 
-**What is left.** The counts are not logged. If a partition changes its active after it has listed the mail as posted, and before its gateway has heard so, the transaction keeps its own count. `TestKnownIssueATransactionKeepsItsOwnCountAtARoleChange` shows it.
+## A role change
+
+The counts are not logged, so a partition's new active lacked them. If the mail was listed as posted, the transaction kept its own count. If not, it was posted again, and the home counted afresh, without a subscriber that had heard it and left.
+
+**Fix.** A home remembers its replies to stamped messages, and gives a repeat the first one. A gateway that hears of no counts asks each home what it counted. For that, an `EXEC` with a `PUBLISH` that is sent again gets its receipt even once the mail is posted.
+
+To ask for today's count would have been simpler, but it is wrong if a subscriber has come or gone, even where the transaction's own count was right.
+
+**Tests.** `TestATransactionHasItsHomesCountsAfterARoleChange` and `TestAHomeTellsItsCountsOnlyToThoseWhoMayPublishThere`.
+
+**Cost.** Another 4 MiB on a node, and an entry in a map for each such message. After a role change, or beside a node of v0.4.0, the reply takes up to two more round trips. A home gets 200 ms to answer, so that its outage does not put a saved transaction in doubt.
+
+**What is left.** If the home's active fails too, no process knows the count (`TestKnownIssueATransactionKeepsItsOwnCountIfItsHomeFailsToo`). The same goes for an active that has the transaction only in a snapshot, which does not say what record it was. Logging the counts would need a new format level.
 
 Nor can a node know at once that a gateway's subscriber has left.
 

@@ -87,7 +87,8 @@ type Env struct {
 	// Jammed reports whether too much mail is waiting for the partition of a slot. It takes no lock.
 	Jammed func(home int) bool
 	// Counts returns the homes' replies to a partition's mail, if this node has posted it lately.
-	Counts func(record.PartitionID, partition.Receipt) []byte
+	Counts      func(record.PartitionID, partition.Receipt) []byte
+	HomeReplies HomeReplies
 
 	Blocked atomic.Int64 // pops that are waiting, those of links included
 	Shut    atomic.Bool  // every partition's commands are refused, whatever its copy says
@@ -106,6 +107,14 @@ type Audience interface {
 	Subscribers(cl *command.Client, sharded bool, channel []byte) int
 	Subscribed(cl *command.Client, sharded bool) []string
 	Topics() (channels, patterns int)
+}
+
+// HomeReplies are the counts that a node has lately given for messages from outboxes.
+type HomeReplies interface {
+	// KeepReply returns the reply to give, which for a repeat is the first.
+	KeepReply(s *record.Stamp, m *record.Message, reply []byte) (first string)
+	// KeptReply returns that to the mail of a partition's record on a message's channel, or "".
+	KeptReply(from record.PartitionID, index record.Index, m *record.Message) string
 }
 
 // Worker is what the executors of one event loop share.

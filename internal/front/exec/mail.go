@@ -57,7 +57,9 @@ func (x *Executor) takeMail(j *Job, t *partition.Txn, out *[]byte, start int, er
 	case t.Full != admit.None && t.Full != admit.Memory && !j.Owed:
 		return errors.New(limitErrors[t.Full])
 	}
-	t.Publish(&x.message)
+	if t.Publish(&x.message); j.Stamp != nil {
+		*out = append((*out)[:start], x.Env.HomeReplies.KeepReply(j.Stamp, &x.message, (*out)[start:])...)
+	}
 	return nil
 }
 
@@ -72,14 +74,15 @@ func (x *Executor) publishesBeside(j *Job, c *partition.Copy) bool {
 	if !atHome || !fits {
 		return false
 	}
-	var reply resp.Writer
-	reply.Int(int64(x.Env.Audience.AudienceOf(&m)))
+	var count resp.Writer
+	count.Int(int64(x.Env.Audience.AudienceOf(&m)))
+	reply := x.Env.HomeReplies.KeepReply(j.Stamp, &m, count.Buf)
 	var g partition.Gate
-	if !c.PublishBeside(j.Numbered, &m, j.Stamp, reply.Buf, &x.Request, &g) {
+	if !c.PublishBeside(j.Numbered, &m, j.Stamp, []byte(reply), &x.Request, &g) {
 		return false
 	}
 	start := len(x.Out.Buf)
-	x.giveAgain(string(reply.Buf))
+	x.giveAgain(reply)
 	x.Hold(&g, start, true)
 	return true
 }

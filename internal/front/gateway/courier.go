@@ -105,8 +105,8 @@ func (c *Courier) PostParcel(from record.PartitionID, p record.Parcel, fence Fen
 
 // Inquire calls done on the courier's thread, with an outcome that is no error, once a partition has posted the mail of
 // a receipt or has lost its record.
-func (c *Courier) Inquire(p record.PartitionID, receipt []byte, done func(outcome []byte)) {
-	c.add(errand{due: host.Never, run: func(a *account) { a.queues[p].inquire(receipt, done) }})
+func (c *Courier) Inquire(p record.PartitionID, receipt []byte, counted pubsub.Publications, done func(outcome []byte)) {
+	c.add(errand{due: host.Never, run: func(a *account) { a.queues[p].inquire(receipt, counted, done) }})
 }
 
 // Jammed reports whether so much has waited so long for the partition of a slot, that no more should be sent to it.

@@ -10,19 +10,10 @@ import (
 )
 
 // journal/bugs/limit-count-of-a-transactions-message.md
-func TestKnownIssueATransactionKeepsItsOwnCountAtARoleChange(t *testing.T) {
+func TestKnownIssueATransactionKeepsItsOwnCountIfItsHomeFailsToo(t *testing.T) {
 	w, rows, _ := newSparseWorld(t)
-	source := w.machines[rows[1].Active[1]-'0']
-	sub, c := w.dial().says("SUBSCRIBE b", "*[…"), w.dial()
-	queue := func() *conn { return c.says("MULTI", "+OK", "INCR a", "+QUEUED", "PUBLISH b x", "+QUEUED") }
-	queue().says("EXEC", "*[:2 :1]")
-	w.Slow(source, w.front, 200*ms, 0)
-	queue().send("EXEC")
-	w.pass(190 * ms)
-	source.Process().Kill()
-	reply := c.next().String()
-	sub.expect(message("b", "x"), message("b", "x"))
-	known.Issue(t, reply == "*[:3 :0]", "EXEC gave %s, and one subscriber heard it", reply)
+	reply := w.execAcrossAFailure(rows, 190*ms, w.machines[rows[0].Active[1]-'0'])
+	known.Issue(t, reply == "*[:3 :0 :0]", "EXEC gave %s, and one subscriber heard it", reply)
 }
 
 // journal/bugs/read-passed-a-subscription-on-a-node.md

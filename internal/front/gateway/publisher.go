@@ -115,12 +115,12 @@ func (q *queue) takeReceipt(r *request, answer []byte) {
 	receipt, reply := once.CutReceipt(answer)
 	c, q := r.client, &q.account.queues[q.partition] // a lane is for one request at a time
 	if c == nil {
-		q.inquire(receipt, func([]byte) { q.account.recycle(r) })
+		q.inquire(receipt, nil, func([]byte) { q.account.recycle(r) })
 		return
 	}
 	r.sending = &sending{way: q.way(), reply: bytes.Clone(reply)}
 	q.load(r, r.weight)
-	q.inquire(receipt, c.endOf(r))
+	q.inquire(receipt, r.publications, c.endOf(r))
 }
 
 // takeMail is given a write that has left its queue, and whose reply has handed mail back.

@@ -396,6 +396,9 @@ func (q *queue) finish(r *request, a *once.Answer) {
 		q.answerLetter(r, []byte("-"+errUnavailable+"\r\n"))
 	case r.post != nil:
 		q.answerLetter(r, reply)
+	case r.counted != nil:
+		r.counted(reply)
+		q.account.recycle(r)
 	case a.Status == once.Rehome:
 		q.account.rehome(r, reply)
 	case a.Status == once.Mailed:

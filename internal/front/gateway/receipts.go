@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"strconv"
+	"time"
 
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/storage/record"
 )
 
 // A partition answers a transaction as soon as that is saved, with a receipt for its mail. To wait for the posting in
@@ -19,6 +22,7 @@ import (
 type inquiry struct {
 	queue   *queue
 	receipt []byte
+	counted pubsub.Publications  // whose counts are wanted
 	settled func(outcome []byte) // nil once it has been called
 
 	queued bool // its request is unanswered
@@ -28,8 +32,8 @@ type inquiry struct {
 }
 
 // inquire calls settled once a receipt's mail is posted, or is known to have been lost with its transaction.
-func (q *queue) inquire(receipt []byte, settled func(outcome []byte)) {
-	(&inquiry{queue: q, receipt: bytes.Clone(receipt), settled: settled}).renew()
+func (q *queue) inquire(receipt []byte, counted pubsub.Publications, settled func(outcome []byte)) {
+	(&inquiry{queue: q, receipt: bytes.Clone(receipt), counted: counted, settled: settled}).renew()
 }
 
 // renew sends the inquiry again, unless an answer or a call is still to come.
@@ -75,9 +79,45 @@ func (n *inquiry) hear(news once.Status, counts pubsub.Counts) {
 	n.forgetSending()
 	if settled := n.settled; settled != nil && news == once.Called {
 		n.settled = nil
-		settled(posted(counts))
+		if len(counts) == 0 && len(n.counted) > 0 {
+			n.askHomes(settled)
+		} else {
+			settled(posted(counts))
+		}
 	}
 	n.renew()
+}
+
+// askHomes is for mail that an earlier active has posted. The transaction and its messages are saved, so a home that is
+// out now must not put them in doubt: it is given only a short time.
+func (n *inquiry) askHomes(settled func(outcome []byte)) {
+	const patience = 200 * time.Millisecond
+	a, topics := n.queue.account, slices.Compact(slices.SortedFunc(maps.Values(n.counted), pubsub.Topic.Compare))
+	var counts pubsub.Counts
+	left, ended := len(topics), false
+	end := a.NewTask(func() {
+		if !ended {
+			ended = true
+			settled(posted(counts))
+		}
+	})
+	end.RunBy(a.now.Add(patience))
+	for _, t := range topics {
+		m, name := record.Message{Sharded: t.Kind == pubsub.Shard, Channel: []byte(t.Name)}, "PUBLISH"
+		if m.Sharded {
+			name = "SPUBLISH"
+		}
+		r := a.newRequest(once.Read)
+		r.addCommand([][]byte{[]byte(once.Counted), []byte(strconv.Itoa(n.queue.partition)), n.receipt, []byte(name), m.Channel})
+		r.due, r.counted = a.now, func(reply []byte) {
+			if counts, left = counts.With(m, reply), left-1; left == 0 {
+				end.Post()
+			}
+		}
+		home := a.queueFor(pubsub.Home(m.Sharded, m.Channel))
+		home.insert(r, nil)
+		home.wakeBy(a.now)
+	}
 }
 
 // dismissInquiries is for when the node can call them no more.

@@ -78,7 +78,8 @@ type request struct {
 	// A client's request that has mail has sending, and no queue. A letter has a post, and no client (post.go).
 	sending *sending
 	post    *post
-	inquiry *inquiry // that it is the request of (receipts.go)
+	inquiry *inquiry           // that it is the request of (receipts.go)
+	counted func(reply []byte) // takes the answer to a once.Counted
 	// A write that was given up on has its client's order, and its place in that, in case its reply has mail.
 	order  *pubsub.Order
 	place  uint64

@@ -23,6 +23,7 @@ type Gateways struct {
 	courier   seat[*gateway.Courier]
 	forwarder seat[*gateway.Forwarder]
 	mailer    mailer
+	replies   recent[letterName, homeReply]
 }
 
 // New returns those of the node that has these workers, and serves clients at addr.
@@ -66,12 +67,12 @@ func (g *Gateways) PostHome(mail pubsub.Mail, owed bool, done func(outcome []byt
 }
 
 // Inquire has the courier call done once the mail of a gate's record is settled. It asks whichever node is then the active.
-func (g *Gateways) Inquire(gate *partition.Gate, done func(outcome []byte)) {
+func (g *Gateways) Inquire(gate *partition.Gate, counted pubsub.Publications, done func(outcome []byte)) {
 	receipt, _ := gate.Receipt()
 	if c, err := g.Courier(); err != nil {
 		done([]byte("-ERR " + err.Error() + "\r\n"))
 	} else {
-		c.Inquire(gate.Partition(), receipt.Format(), done)
+		c.Inquire(gate.Partition(), receipt.Format(), counted, done)
 	}
 }
 

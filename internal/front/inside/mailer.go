@@ -18,7 +18,7 @@ type mailer struct {
 	task     *loop.Task
 	offers   *partition.Ready[*partition.Copy]
 	courier  atomic.Pointer[gateway.Courier] // nil until there has been mail
-	counts   recentCounts
+	counts   recent[parcelName, pubsub.Counts]
 }
 
 func (m *mailer) init(g *Gateways, l *loop.Loop) {
@@ -44,7 +44,7 @@ func (m *mailer) run() {
 			}
 			courier.PostParcel(c.ID(), p, fence, func(counts pubsub.Counts) {
 				receipt := partition.Receipt{Epoch: p.Epoch, Index: p.Index}
-				m.counts.keep(parcelName{c.ID(), receipt}, counts)
+				m.counts.keep(parcelName{c.ID(), receipt}, counts, cap(counts))
 				c.Posted(receipt)
 			})
 		}

@@ -97,6 +97,10 @@ const (
 	Undelivered   = "UNAVAILABLE Too many replies are waiting for their clients, and the command changed nothing"
 )
 
+// Counted is a command for a read: COUNTED partition receipt PUBLISH | SPUBLISH channel. It asks a channel's home how many
+// subscribers it counted for that mail. An earlier release answers with an error.
+const Counted = "COUNTED"
+
 // These say when a node hands a request back, so that its gateway can send others first, or refuse it with no doubt.
 const (
 	// HoldUpTime is how long a request waits behind a slow one.

@@ -35,7 +35,7 @@ func (p *Publications) Note(place int, spec *command.Spec, args [][]byte) {
 	if *p == nil {
 		*p = Publications{}
 	}
-	(*p)[place] = topicOf(command.MessageOf(args))
+	(*p)[place] = TopicOf(command.MessageOf(args))
 }
 
 // FirstHome returns the slot of the first one's home, if there is any.
@@ -50,7 +50,8 @@ func (p Publications) FirstHome() (slot int, ok bool) {
 	return Home(p[first].Kind == Shard, []byte(p[first].Name)), true
 }
 
-func topicOf(m record.Message) Topic { return Topic{KindOf(m.Sharded), string(m.Channel)} }
+// TopicOf returns a message's channel.
+func TopicOf(m record.Message) Topic { return Topic{KindOf(m.Sharded), string(m.Channel)} }
 
 // Recount returns the reply of EXEC with the homes' counts. A command that has none keeps its own.
 func (p Publications) Recount(reply []byte, counts Counts) []byte {
@@ -61,7 +62,7 @@ func (p Publications) Recount(reply []byte, counts Counts) []byte {
 	byTopic := map[Topic][]int64{} // since the transaction's scripts may have messages in between
 	for m := range Mail(counts).All() {
 		n, _ := resp.ParseInt(m.Payload)
-		t := topicOf(m)
+		t := TopicOf(m)
 		byTopic[t] = append(byTopic[t], n)
 	}
 	w := resp.Writer{Buf: make([]byte, 0, len(reply))}
@@ -71,7 +72,9 @@ func (p Publications) Recount(reply []byte, counts Counts) []byte {
 		element, rest, _ = resp.CutReply(rest)
 		if t, publishes := p[place]; publishes && element[0] == ':' && len(byTopic[t]) > 0 {
 			w.Int(byTopic[t][0])
-			byTopic[t] = byTopic[t][1:]
+			if len(byTopic[t]) > 1 { // a home that is asked again has one count for all
+				byTopic[t] = byTopic[t][1:]
+			}
 		} else {
 			w.Raw(element)
 		}

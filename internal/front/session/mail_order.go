@@ -50,7 +50,7 @@ func (s *session) doubtMail(h *exec.HeldReply) {
 		return
 	}
 	settle, w := s.inDoubt.Add(pubsub.Way(h.Partition())), s.worker
-	s.srv.inside.Inquire(&h.Gate, func([]byte) { w.Do(settle) })
+	s.srv.inside.Inquire(&h.Gate, nil, func([]byte) { w.Do(settle) })
 }
 
 // keepMail is for a held reply that will not be given, though its write may be saved.

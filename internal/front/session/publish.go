@@ -92,7 +92,7 @@ func (s *session) postMail(now host.Instant) {
 		case mailed:
 			if h.Posting == nil {
 				h.Posting = &exec.Posting{Way: pubsub.Way(h.Partition()), Reply: bytes.Clone(reply)}
-				s.srv.inside.Inquire(&h.Gate, s.endOf(h.Posting))
+				s.srv.inside.Inquire(&h.Gate, h.Publications, s.endOf(h.Posting))
 			}
 			inOutbox = inOutbox || h.Posting.Outcome == nil
 		case !s.hasLetters(h):

@@ -97,7 +97,7 @@ func NewServer(n exec.Node, cfg Config) *Server {
 	s := &Server{cfg: cfg, hub: hub.New(cfg.Host, n.Keeper)}
 	s.Env = &exec.Env{Node: n, Host: cfg.Host, Log: cfg.Log, Commands: s, Audience: s.hub, Users: s.users}
 	s.inside = inside.New(s.Env, cfg.Addr, s.users, cfg.Workers)
-	s.Jammed, s.Counts = s.inside.Jammed, s.inside.Counts
+	s.Jammed, s.Counts, s.HomeReplies = s.inside.Jammed, s.inside.Counts, s.inside
 	s.Allowance = allowance.New(cmp.Or(cfg.AllowanceBytes, allowance.MaxBytes))
 	s.feeds, s.sweeps = feed.NewService(len(cfg.Workers), s.users), sweep.NewService(s.Env)
 	s.Reconfigure(cfg.MaxConnections, cfg.IdleTimeout)

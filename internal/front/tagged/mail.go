@@ -53,14 +53,30 @@ func (n *inquiry) Post() {
 	})
 }
 
-// counts leaves out the channels that the link's user may not know of, since anybody can guess a receipt.
+// mayKnowOf reports whether the link's user may learn a message's count. Anybody can guess a receipt.
+func (ln *Link) mayKnowOf(m *record.Message) bool {
+	return ln.x.Client.Rights&auth.Data == auth.Data && command.AllowsMessage(ln.x.Client.Limits, m)
+}
+
+// tellCounted serves once.Counted. It needs no gate, since no later active can change what was counted.
+func (tr *track) tellCounted(args [][]byte) {
+	from, hasFrom := once.Number(args[0])
+	receipt, hasReceipt := parseReceipt(args[1])
+	m := command.MessageOf([][]byte{args[2], args[3], nil})
+	switch reply := tr.Env.HomeReplies.KeptReply(record.PartitionID(from), receipt.Index, &m); {
+	case !hasFrom || !hasReceipt || from > math.MaxUint16:
+		tr.Out.Error(command.ErrTextSyntax)
+	case reply == "" || !tr.link.mayKnowOf(&m):
+		tr.Out.Null()
+	default:
+		tr.Out.Raw([]byte(reply))
+	}
+}
+
 func (n *inquiry) counts() (allowed pubsub.Mail) {
 	x := n.track.link.x
-	if x.Client.Rights&auth.Data != auth.Data {
-		return nil
-	}
 	for m := range pubsub.Mail(x.Env.Counts(n.track.copy.ID(), n.receipt)).All() {
-		if command.AllowsMessage(x.Client.Limits, &m) {
+		if n.track.link.mayKnowOf(&m) {
 			allowed = allowed.With(&m)
 		}
 	}

@@ -1,6 +1,7 @@
 package tagged
 
 import (
+	"slices"
 	"strconv"
 
 	"example.com/baton/internal/front/auth"
@@ -34,6 +35,7 @@ func (tr *track) number(j *exec.Job) {
 	h := &tr.header
 	tr.numbered = partition.Numbered{User: tr.link.user, ID: record.RequestID(h.ID), Number: h.Number, Floor: h.Floor}
 	tr.numbered.Harmless, tr.numbered.Empty = tr.harmless(), len(j.Steps) == 0 && !j.Exec && j.Failure == ""
+	tr.numbered.Counts = j.Mails && j.Exec && slices.ContainsFunc(j.Steps, func(st exec.Step) bool { return st.Spec.Publishes() })
 	if j.Owed = h.Verb == once.Post; h.Verb == once.Peek {
 		j.Unlogged = &tr.unlogged
 	}

@@ -206,6 +206,9 @@ func (tr *track) perform(args [][]byte) (done bool) {
 		return tr.wait(args)
 	case verb == once.Posted:
 		return tr.inquire(args)
+	case verb == once.Read && len(args) == 6 && string(args[1]) == once.Counted:
+		tr.tellCounted(args[2:])
+		return true
 	}
 	j := exec.Job{Slot: -1, Access: tr.Client.Access, Tagged: true, Mails: tr.sentAs == once.Mail}
 	if tr.sentAs == once.Stamped {

@@ -139,7 +139,7 @@ type Receipt struct {
 	Index record.Index
 }
 
-// Receipt returns that of the command's mail, unless it has none or that is known to be posted.
+// Receipt returns that of the command's mail, unless it has none or that is known to be posted (but see Numbered.Counts).
 func (g *Gate) Receipt() (_ Receipt, ok bool) { return Receipt{g.branch.Epoch(), g.mail}, g.mail != 0 }
 
 // Stamp checks the lease against a reading of the clock taken after the command ran.

@@ -37,6 +37,8 @@ type Numbered struct {
 	// Harmless says that its user cannot write. Running it twice then does no harm, so no reply is stored.
 	Harmless bool
 	Empty    bool // it has no commands
+	// Counts says that its reply is to get the homes' counts of its mail, so a repeat has a receipt even once that is posted.
+	Counts bool
 }
 
 // Turn says what becomes of a numbered write.
@@ -128,7 +130,7 @@ func (t *Txn) TakeTurn(n *Numbered, g *Gate) (turn Turn, reply string) {
 	case n.Number < max(q.first, n.Floor) || n.Number > q.next() || n.Number-n.Floor >= record.Window:
 		turn = OutOfTurn
 	case n.Number < q.next():
-		turn, reply = Repeated, c.repeat(q.replies[n.Number-q.first], g)
+		turn, reply = Repeated, c.repeat(n, q.replies[n.Number-q.first], g)
 	case n.Harmless:
 		t.outcome = record.Outcome{Step: record.Skipped, ID: n.ID, Number: n.Number, Floor: n.Number}
 		return Runs, ""
@@ -147,10 +149,10 @@ func (t *Txn) TakeTurn(n *Numbered, g *Gate) (turn Turn, reply string) {
 	return turn, reply
 }
 
-func (c *Copy) repeat(stored reply, g *Gate) string {
+func (c *Copy) repeat(n *Numbered, stored reply, g *Gate) string {
 	*g = c.readGate(stored.index)
-	if p := c.outbox.find(stored.index); p != nil && !p.posted {
-		g.mail = p.Index
+	if p := c.outbox.find(stored.index); p != nil && !p.posted || n.Counts && stored.text != "" {
+		g.mail = stored.index
 	}
 	return stored.text
 }

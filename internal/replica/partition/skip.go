@@ -26,7 +26,7 @@ func (c *Copy) Repeat(n *Numbered, r *Request, g *Gate) (reply string, repeated 
 	if q == nil || n.Number >= q.next() || n.Harmless || c.admission(r).Outcome != Go {
 		return "", false
 	}
-	return c.repeat(q.replies[n.Number-q.first], g), true
+	return c.repeat(n, q.replies[n.Number-q.first], g), true
 }
 
 // Skip uses up the numbers from a write's floor to its own, unless any has run, and undoes one that is running. It
