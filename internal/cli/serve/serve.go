@@ -65,10 +65,11 @@ func run(ctx context.Context, s *Settings, memory *settings.Memory, version stri
 	s.tuneRuntime(&p.config, m)
 	go tendHeap(ctx, newHugePages())
 
-	clients, err := system.Port{TLS: r.clientTLS(), Plaintext: s.AllowPlaintext}.Listen(p.clients.listen.String())
+	port, err := system.Bind(p.clients.listen.String())
 	if err != nil {
 		return fmt.Errorf("client port: %w", err)
 	}
+	clients := system.Port{TLS: r.clientTLS(), Plaintext: s.AllowPlaintext}.On(port)
 	defer clients.Close()
 	peers, err := system.Listen(p.peers.listen.String(), r.peerTLS())
 	if err != nil {

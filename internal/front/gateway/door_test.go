@@ -2,11 +2,11 @@ package gateway_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/platform/host"
-	"example.com/baton/internal/testing/known"
 )
 
 // slowListener has its caller take a while over each connection.
@@ -39,23 +39,16 @@ func TestAReadFollowsASubscriptionOnAConnectionThatIsNotAcceptedYet(t *testing.T
 	}
 }
 
-// greetingListener counts no connection during its handshake, like one with TLS.
-type greetingListener struct{ slowListener }
-
-func (greetingListener) Arrivals() int { return 0 }
-
-func TestKnownIssueAReadPassesASubscriptionBehindAHandshake(t *testing.T) {
-	const addr = "gateway:6400"
-	w := newWorld(t, gateway.Config{})
-	w.ShortIO = 0
-	p := w.front.Process()
-	p.Go(func() { w.Serve(greetingListener{slowListener{must(p.Listen(addr)), p}}, nil) })
-	caller := w.dial().says("PING", "+PONG")
-	for range 10 {
-		w.dialFrom(w.clients, addr)
+func TestAReadOnALoneNodeFollowsANewConnectionsSubscription(t *testing.T) {
+	w := newLoneWorld(t)
+	dial, node := w.dialer("a"), w.machines[0].Process()
+	caller := dial().says("PUBLISH a 0", ":0")
+	node.Pause()
+	for range 90 {
+		dial().send(slices.Repeat([]string{"PING"}, 1000)...)
 	}
-	w.dialFrom(w.clients, addr).send("SUBSCRIBE a")
-	w.pass(ms)
-	count := caller.says("GET a", "_").send("PUBLISH a 42").next()
-	known.Issue(t, count.String() == ":0", "PUBLISH gave %s", count)
+	dial().blocks("SUBSCRIBE a")
+	caller.blocks("GET a", "PUBLISH a 42")
+	node.Resume()
+	caller.expect("_", ":1")
 }

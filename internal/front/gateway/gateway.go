@@ -107,7 +107,7 @@ type Gateway struct {
 	cfg     Config
 	host    host.Host
 	began   host.Instant
-	doors   atomic.Pointer[[]*door]
+	doors   pubsub.Doors
 	workers []*worker
 	inNode  bool // it is a courier or a forwarder
 
@@ -164,8 +164,7 @@ func (g *Gateway) serve(l host.Listener, p *port) {
 	if l == nil {
 		return
 	}
-	d := &door{Listener: l}
-	g.doors.Store(new(append(g.allDoors(), d)))
+	d := g.doors.Add(l)
 	g.accepting.Add(1)
 	g.host.Go(func() {
 		defer g.accepting.Add(-1)
@@ -179,15 +178,13 @@ func (g *Gateway) serve(l host.Listener, p *port) {
 	})
 }
 
-func (g *Gateway) welcome(conn host.Conn, p *port, d *door) {
+func (g *Gateway) welcome(conn host.Conn, p *port, d *pubsub.Door) {
 	c := g.clientFor(conn, p, g.accepted.Add(1))
 	g.seat(c, conn, func() {
 		c.attach(conn)
 		c.advanceTrail()
 	})
-	d.walking.Add(1)
-	c.worker.Do(func() { d.walking.Add(-1) })
-	d.passed.Add(1)
+	c.worker.Do(d.Pass())
 }
 
 func (g *Gateway) clientFor(conn host.Conn, p *port, id uint64) *client {
@@ -251,7 +248,7 @@ func (g *Gateway) Stop() {
 }
 
 func (g *Gateway) stopListening() {
-	for _, l := range g.allDoors() {
+	for _, l := range g.doors.All() {
 		_ = l.Close()
 	}
 }

@@ -38,7 +38,7 @@ func TestKnownIssueAReadPassesAnUnreadSubscriptionOnANodeOfSeveral(t *testing.T)
 func TestKnownIssueAReadPassesASubscriptionThatWaitsItsTurn(t *testing.T) {
 	t.Parallel()
 	var count string
-	for moment := 15 * ms; moment < 30*ms && count != ":0"; moment += ms {
+	for moment := 0 * ms; moment < 30*ms && count != ":0"; moment += ms/4 + moment/2 {
 		count = countInAnOverload(newSerialWorld(t, gateway.Config{}), moment)
 	}
 	known.Issue(t, count == ":0", "PUBLISH gave %s", count)

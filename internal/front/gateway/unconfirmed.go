@@ -46,3 +46,18 @@ func (w *worker) startPoll() {
 		w.afterInput(done)
 	}
 }
+
+// afterInput has each worker call done once it has acted on all that has reached the gateway.
+func (w *worker) afterInput(done func()) {
+	if !w.doors.Busy() {
+		for _, other := range w.workers {
+			other.AfterInput(done)
+		}
+		return
+	}
+	w.doors.AfterArrivals(w.host, w.cfg.Timeout, func() {
+		for _, other := range w.workers {
+			other.Do(func() { other.AfterInput(done) }) // behind the new sockets
+		}
+	})
+}

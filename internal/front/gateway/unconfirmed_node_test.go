@@ -26,12 +26,17 @@ func TestAReadOnANodeFollowsAnEarlierSubscription(t *testing.T) {
 	}
 }
 
-func TestAReadOnALoneNodeFollowsASubscriptionThatIsUnreadInItsSocket(t *testing.T) {
+func newLoneWorld(t *testing.T) *world {
 	w := newWorld(t, gateway.Config{})
 	w.wipe()
 	w.alone, w.ShortIO = true, 0
 	w.start(0)
 	w.ask(admin.Request{Op: admin.OpInit, Init: &admin.Init{Nodes: 1, Partitions: partitions, Copies: 1, MinCopies: 1, Level: w.level}})
+	return w
+}
+
+func TestAReadOnALoneNodeFollowsASubscriptionThatIsUnreadInItsSocket(t *testing.T) {
+	w := newLoneWorld(t)
 	dial, node := w.dialer("a"), w.machines[0].Process()
 	caller, sub := dial().says("PING", "+PONG"), dial().says("SUBSCRIBE b", "*[…")
 	node.Pause()

@@ -72,6 +72,7 @@ type Server struct {
 	leaving     atomic.Bool
 	news        atomic.Pointer[news.News]
 	unconfirmed pubsub.Unconfirmed
+	doors       pubsub.Doors
 	observations
 	roster conn.Roster[*session]
 }
@@ -130,6 +131,7 @@ const maxOusting = 16
 
 // Serve takes connections until the listener is closed.
 func (srv *Server) Serve(l host.Listener) {
+	door := srv.doors.Add(l)
 	for {
 		for srv.ousting.Load() >= maxOusting {
 			srv.cfg.Host.Sleep(time.Millisecond)
@@ -138,7 +140,8 @@ func (srv *Server) Serve(l host.Listener) {
 		if err != nil {
 			return
 		}
-		srv.welcome(c, srv.users().Authenticate("default", ""), nil)
+		w := srv.welcome(c, srv.users().Authenticate("default", ""), nil)
+		w.inTurnover(door.Pass())
 	}
 }
 
@@ -146,7 +149,7 @@ func (srv *Server) Serve(l host.Listener) {
 // check gives no error.
 func (srv *Server) Adopt(c host.Conn, check func() error) { srv.welcome(c, auth.All, check) }
 
-func (srv *Server) welcome(c host.Conn, rights auth.Rights, peerCheck func() error) {
+func (srv *Server) welcome(c host.Conn, rights auth.Rights, peerCheck func() error) *worker {
 	id := srv.accepted.Add(1)
 	s := newSession(srv, srv.workers[id%uint64(len(srv.workers))], id, c, rights)
 	kind := conn.KindOf(rights)
@@ -158,11 +161,15 @@ func (srv *Server) welcome(c host.Conn, rights auth.Rights, peerCheck func() err
 		srv.oust(ousted)
 	}
 	if room {
-		s.worker.Do(func() { s.worker.turnover.Add(func() { s.attach(c) }) })
+		s.worker.inTurnover(func() { s.attach(c) })
 	} else {
 		srv.roster.TurnAway(c)
 	}
+	return s.worker
 }
+
+// inTurnover has the worker take a step, after it has attached the connections that it has been given so far.
+func (w *worker) inTurnover(step func()) { w.Do(func() { w.turnover.Add(step) }) }
 
 // oust closes a stranger that has made way.
 func (srv *Server) oust(s *session) {

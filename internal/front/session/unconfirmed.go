@@ -100,12 +100,22 @@ func (s *session) hasReadEnough() bool {
 
 // startPoll is a worker's task.
 func (srv *Server) startPoll(w *worker) {
-	if done := w.pollster.Start(); done != nil {
+	switch done := w.pollster.Start(); {
+	case done == nil:
+	case srv.doors.Busy():
+		srv.doors.AfterArrivals(w.host, w.pollster.Timeout, func() {
+			for _, other := range srv.workers {
+				other.inTurnover(func() { other.poll(done) })
+			}
+		})
+	default:
 		for _, other := range srv.workers {
-			other.AfterInput(func() { other.afterLine(done) })
+			other.poll(done)
 		}
 	}
 }
+
+func (w *worker) poll(done func()) { w.AfterInput(func() { w.afterLine(done) }) }
 
 // afterLine calls done once the sessions that are now in line have had their turns.
 func (w *worker) afterLine(done func()) {

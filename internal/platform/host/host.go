@@ -74,9 +74,16 @@ type Listener interface {
 	// Accept fails only once the listener is closed.
 	Accept() (Conn, error)
 	// Arrivals is at least how many connections Accept has yet to return, of those that need no handshake. The last one
-	// that it has returned counts until it is called again. Any thread may ask, and only a gateway's listeners must tell.
+	// that it has returned counts until it is called again. Any thread may ask, and only the listeners for clients must tell.
 	Arrivals() int
 	Close() error
+}
+
+// Greeter is a Listener that may have TLS.
+type Greeter interface {
+	// Greeting is Arrivals for such a port. It returns nil unless the client of one of its connections may have sent more than
+	// a handshake. Otherwise goesOn reports whether any of those is left. No client can prolong that by stalling.
+	Greeting() (goesOn func() bool)
 }
 
 // Conn is a connection whose calls block, until a Poller takes it over.

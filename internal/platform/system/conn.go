@@ -86,6 +86,7 @@ type conn struct {
 	tcp       *net.TCPConn
 	stream    net.Conn   // tcp, or a *tls.Conn over transport
 	transport *transport // nil without TLS
+	entrant   *entrant   // nil unless it came to a port with TLS
 	timeout   atomic.Int64
 }
 
@@ -97,11 +98,12 @@ func newConn(tcp net.Conn) *conn {
 
 // secure agrees TLS, or closes c.
 func (c *conn) secure(ctx context.Context, side func(net.Conn, *tls.Config) *tls.Conn, cfg *tls.Config) error {
-	c.transport = &transport{Conn: c.tcp}
+	c.transport = &transport{Conn: c.tcp, entrant: c.entrant}
 	stream := side(c.transport, cfg)
 	c.stream = stream
 	err := stream.HandshakeContext(ctx)
 	c.transport.endTurn()
+	c.transport.entrant = nil
 	// A Redis client without TLS would otherwise see only a closed connection.
 	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil && plain.RecordHeader[0] == '*' {
 		_, _ = c.tcp.Write([]byte("-NOTLS this node takes only TLS connections\r\n"))

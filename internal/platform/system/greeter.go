@@ -58,6 +58,7 @@ func newGreeter(port *net.TCPListener, config *tls.Config, timeout time.Duration
 
 // greet agrees TLS, or closes c.
 func (g *greeter) greet(ctx context.Context, c *conn) error {
+	c.entrant.setListed(false)                       // until its hello is answered
 	_ = c.tcp.SetDeadline(time.Now().Add(g.timeout)) // if c is closed, the handshake says so
 	return c.secure(ctx, tls.Server, g.config)
 }
@@ -91,17 +92,8 @@ func hungUp(c *net.TCPConn) bool {
 
 // beginsTLS waits for a client's first byte. A silent client is no TLS client, since those speak first.
 func (g *greeter) beginsTLS(c *conn) bool {
-	raw, err := c.tcp.SyscallConn()
-	if err != nil {
-		return false
-	}
-	var first byte
 	_ = c.tcp.SetReadDeadline(time.Now().Add(g.timeout)) // whoever reads next meets any error again
-	_ = raw.Read(func(fd uintptr) (done bool) {
-		first, err = peek(int(fd))
-		return !errors.Is(err, unix.EAGAIN)
-	})
-	return first == handshakeRecord
+	return c.entrant.awaitByte() == handshakeRecord
 }
 
 // peek returns the next byte that has arrived, and leaves it to be read.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/baton/internal/platform/host"
@@ -23,9 +24,14 @@ type Listener struct {
 	greeter  *greeter  // nil without TLS
 	arrivals *arrivals // nil unless they are counted
 	given    bool      // Accept has returned one, which counts until its next call
+	entrant  *entrant  // of that one, or nil
 	ready    chan *conn
 	open     context.Context
 	stop     context.CancelFunc
+
+	handshakes chan struct{} // has an element for each that is under way
+	entrants   entrants
+	entered    atomic.Int64 // counts all that there have been
 }
 
 var _ host.Listener = (*Listener)(nil)
@@ -66,10 +72,10 @@ func Bind(addr string) (*net.TCPListener, error) {
 	return tcp.(*net.TCPListener), nil
 }
 
-// On is Listen for a TCP port that is open already. Without TLS, the listener counts its Arrivals.
+// On is Listen for a TCP port that is open already. The listener also counts the connections that need no handshake.
 func (p Port) On(tcp net.Listener) *Listener {
 	var counted *arrivals
-	if plain, isTCP := tcp.(*net.TCPListener); isTCP && p.TLS == nil {
+	if plain, isTCP := tcp.(*net.TCPListener); isTCP && (p.TLS == nil || p.Plaintext) {
 		counted = newArrivals(plain)
 	}
 	return p.serve(tcp, counted, MaxStrangers(), handshakeTimeout)
@@ -79,13 +85,14 @@ func (p Port) serve(tcp net.Listener, counted *arrivals, handshakes int, timeout
 	l := &Listener{tcp: tcp, arrivals: counted, ready: make(chan *conn)}
 	if p.TLS != nil {
 		l.greeter = newGreeter(tcp.(*net.TCPListener), p.TLS, timeout)
+		l.handshakes, l.entrants.all = make(chan struct{}, handshakes), map[*entrant]bool{}
 	}
 	l.open, l.stop = context.WithCancel(context.Background())
-	go l.run(p, make(chan struct{}, handshakes))
+	go l.run(p)
 	return l
 }
 
-func (l *Listener) run(p Port, handshakes chan struct{}) {
+func (l *Listener) run(p Port) {
 	var greeting sync.WaitGroup
 	defer l.stop()
 	defer greeting.Wait()
@@ -107,13 +114,20 @@ func (l *Listener) run(p Port, handshakes chan struct{}) {
 			l.deliver(c)
 			continue
 		}
-		handshakes <- struct{}{}
+		l.handshakes <- struct{}{}
+		c.entrant = l.entrants.newEntrant(c.tcp)
+		c.entrant.setListed(p.Plaintext)
+		if l.entered.Add(1); l.arrivals != nil {
+			l.arrivals.taken.Add(-1)
+		}
 		greeting.Go(func() {
-			defer func() { <-handshakes }()
+			defer func() { <-l.handshakes }()
 			if p.Plaintext && !l.greeter.beginsTLS(c) {
 				l.deliver(c)
 			} else if err := l.greeter.greet(l.open, c); err == nil {
 				l.deliver(c)
+			} else {
+				c.entrant.setListed(false)
 			}
 		})
 	}
@@ -123,6 +137,7 @@ func (l *Listener) deliver(c *conn) {
 	select {
 	case l.ready <- c:
 	case <-l.open.Done():
+		c.entrant.setListed(false)
 		c.Close()
 	}
 }
@@ -133,7 +148,9 @@ func (l *Listener) Accept() (host.Conn, error) {
 	l.forgetGiven()
 	select {
 	case c := <-l.ready:
-		if l.arrivals != nil {
+		if l.greeter != nil {
+			l.entrant, c.entrant = c.entrant, nil
+		} else if l.arrivals != nil {
 			l.given = true
 		}
 		return c, nil
@@ -143,6 +160,7 @@ func (l *Listener) Accept() (host.Conn, error) {
 }
 
 func (l *Listener) forgetGiven() {
+	l.entrant.setListed(false)
 	if l.given {
 		l.given = false
 		l.arrivals.taken.Add(-1)
@@ -151,7 +169,7 @@ func (l *Listener) forgetGiven() {
 
 // Arrivals implements host.Listener.
 func (l *Listener) Arrivals() int {
-	if l.arrivals == nil || l.open.Err() != nil {
+	if l.arrivals == nil || l.greeter != nil || l.open.Err() != nil {
 		return 0
 	}
 	return l.arrivals.count()

@@ -130,9 +130,10 @@ func (s *tlsSocket) Close() error {
 type transport struct {
 	net.Conn
 	socket  *socket
-	drained bool   // the kernel had no more during this tlsSocket.Read
-	backlog []byte // not yet with the kernel
-	turn    *turns // of which its handshake holds one, or nil
+	drained bool     // the kernel had no more during this tlsSocket.Read
+	backlog []byte   // not yet with the kernel
+	turn    *turns   // of which its handshake holds one, or nil
+	entrant *entrant // during a listener's handshake
 }
 
 func (t *transport) endTurn() {
@@ -144,6 +145,9 @@ func (t *transport) endTurn() {
 
 func (t *transport) Read(p []byte) (int, error) {
 	if t.socket == nil {
+		if t.entrant != nil {
+			t.entrant.awaitByte()
+		}
 		return t.Conn.Read(p)
 	}
 	if t.drained {
@@ -160,6 +164,7 @@ func (t *transport) Read(p []byte) (int, error) {
 func (t *transport) Write(p []byte) (int, error) {
 	if t.socket == nil {
 		t.endTurn()
+		t.entrant.setListed(true)
 		return t.Conn.Write(p)
 	}
 	if len(t.backlog) > maxBacklogBytes {
