@@ -268,7 +268,7 @@ func (n *Node) ClockUs(now host.Instant) int64 { return n.clock.NowUs(now) }
 
 func (n *Node) servePeers(l host.Listener) {
 	var serial atomic.Uint64
-	var shaking atomic.Int32
+	var shaking, tunnels atomic.Int32
 	for {
 		raw, err := l.Accept()
 		if err != nil {
@@ -297,6 +297,12 @@ func (n *Node) servePeers(l host.Listener) {
 				m.links.Accept(c, order)
 			case peer.Client:
 				n.server.Adopt(c.Conn, c.Check)
+			case peer.Tunnel:
+				if int(tunnels.Add(1)) <= cmp.Or(n.cfg.MaxHandshakes, defaultMaxHandshakes) { // its files need descriptors too
+					n.serveTunnel(c)
+				}
+				_ = c.Close()
+				tunnels.Add(-1)
 			case peer.Bulk:
 				m.links.ServeBulk(c)
 			case peer.Find:

@@ -35,6 +35,7 @@ const (
 	Join                           // a node that is in no cluster asks to enter this one
 	Client                         // the dialler speaks as a client with every right, to forward a sweep
 	Find                           // a node asks any other where the rest are
+	Tunnel                         // as Client, but of a third node that the dialler cannot reach
 	endOfPurposes
 )
 

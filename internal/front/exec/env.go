@@ -68,6 +68,8 @@ type Node interface {
 	Totals() *admin.Totals
 	// DialPeer blocks until it has a connection that the other node has given to Server.Adopt.
 	DialPeer(*partmap.Node) (host.Conn, error)
+	// DialPeerThrough is DialPeer by way of a third node.
+	DialPeerThrough(via, to *partmap.Node) (host.Conn, error)
 	// Admin may block.
 	Admin(admin.Request) (any, error)
 }

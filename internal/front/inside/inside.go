@@ -2,14 +2,10 @@
 package inside
 
 import (
-	"errors"
-	"time"
-
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/front/pubsub"
-	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/replica/partition"
 )
@@ -36,7 +32,7 @@ func New(env *exec.Env, addr string, users func() auth.Users, workers []*loop.Lo
 // Courier starts it if need be.
 func (g *Gateways) Courier() (*gateway.Courier, error) {
 	return g.courier.get(func() (*gateway.Courier, error) {
-		return gateway.StartCourier(peerDialler{g.env.Host, g.env}, g.addr, partition.Deadline)
+		return gateway.StartCourier(peerDialler{g.env.Host, g.env, g.dialAnyWay}, g.addr, partition.Deadline)
 	})
 }
 
@@ -44,7 +40,7 @@ func (g *Gateways) Courier() (*gateway.Courier, error) {
 func (g *Gateways) Forwarder() (*gateway.Forwarder, error) {
 	return g.forwarder.get(func() (*gateway.Forwarder, error) {
 		const workersEach = 4 // of the node's, for each of its own
-		return gateway.StartForwarder(peerDialler{g.env.Host, g.env}, gateway.Config{
+		return gateway.StartForwarder(peerDialler{g.env.Host, g.env, g.env.DialPeer}, gateway.Config{
 			Nodes: []string{g.addr}, Users: g.users, Workers: g.workers / workersEach,
 			Timeout: partition.ParkTime, BufferBytes: g.env.Allowance.Bytes() / 2,
 		}, g.env.Commands.Scripts())
@@ -74,21 +70,4 @@ func (g *Gateways) Inquire(gate *partition.Gate, counted pubsub.Publications, do
 	} else {
 		c.Inquire(gate.Partition(), receipt.Format(), counted, done)
 	}
-}
-
-// peerDialler is a host that reaches a node's client address through its peer port, where no password is needed.
-type peerDialler struct {
-	host.Host
-	node exec.Node
-}
-
-func (d peerDialler) Dial(addr string, _ time.Duration) (host.Conn, error) {
-	if m := d.node.Map(); m != nil {
-		for _, n := range m.Nodes {
-			if n.Addr == addr && !n.Down {
-				return d.node.DialPeer(n)
-			}
-		}
-	}
-	return nil, errors.New("no live node has this address")
 }
