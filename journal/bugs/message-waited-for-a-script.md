@@ -11,3 +11,5 @@
 **Tests.** `TestATransactionsMessagePassesALongScriptAtItsHome` and `TestATransactionLearnsOfItsMessageDuringALongScriptThatFollowsIt`.
 
 **Cost.** None is known. Until an upgrade from v0.3.0 is finished, gateways post such messages themselves, and those still wait.
+
+**Still open.** An independent tester of the clients (a model) found another way. A direct client's `PUBLISH` has no stamp, so it waits for the script, and its node's mail waits behind it in the courier's queue (`TestKnownIssueMailWaitsBehindADirectMessageThatWaitsForAScript`). There was no time to try a separate queue for mail.

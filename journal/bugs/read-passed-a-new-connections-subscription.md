@@ -6,10 +6,10 @@
 
 **Cause.** A poll covered only the sockets that workers had, and not those in the kernel's queue or on their way from it.
 
-**Fix.** A gateway's listener counts those, with no moment at which one is in neither place (`system/arrivals.go`). A poll first waits for the ones that have arrived so far (`gateway/door.go`).
+**Fix.** A gateway's listener counts those, with no moment at which one is in neither place (`system/arrivals.go`). A poll first waits for the ones that have arrived so far (`pubsub/doors.go`).
 
 **Tests.** `TestAReadFollowsASubscriptionOnAConnectionThatIsNotAcceptedYet` and `TestAConnectionIsAnArrivalUntilTheNextAccept`.
 
-**What remains.** A port with TLS is not covered, since a handshake that stalls would then hold up every read. A node's own port was not attempted.
+**The same elsewhere.** A lone node's port now has the same door (`TestAReadOnALoneNodeFollowsANewConnectionsSubscription`). A port with TLS was left out at first, since a handshake that stalls would have held up every read. Now a handshake counts only once its hello is answered, and only while the next step is the server's (`system/entrants.go`). The tests are `TestAClientThatHasSentACommandIsGreetedUntilTheNextAccept` and `TestNobodyWaitsForAClientThatStallsInItsHandshake`. While there are such handshakes, a poll makes one more system call, which was not measured.
 
 **Cost.** Each poll makes one system call for each port, and waits if a connection is arriving. A loop that connects, subscribes and reads made 566 and 912 rounds in 5 s on quiet cores, against 1,128 and 1,138.

@@ -50,3 +50,8 @@ That proof does not cover a caller whose two connections go [straight to one nod
 One that arrives during the wait is listed too (`TestAReadFollowsASubscriptionThatArrivesWhileItsConnectionWaits`), unless the connection is in line for an overloaded worker, which reads it only at its turn.
 
 **Fifth fix.** `TestAReadOfAChannelsNameFollowsAnEarlierSubscription` failed when an unrelated change moved one of its short writes. A subscriber whose socket was full for a moment passed for one that had stopped reading. That now takes 250 ms with no progress, for which a read of its channel's name can wait.
+
+**Still open, with no fix tried for want of time.**
+
+- A connection in line for an overloaded worker (`TestKnownIssueAReadPassesASubscriptionThatWaitsItsTurn`). That test held for a while, since it tried only moments at which the turn came before the read. Reading such connections at once would undo [what lets a gateway serve a surge](../gateway-overload.md#a-surge-of-single-commands).
+- During a handover, a caller's two connections are in different processes for a moment, and each has its own list (`TestKnownIssueAReadPassesASubscriptionAtAHandover`). An independent tester of the clients (a model) missed 11 and 18 results in two runs of 120 handovers.

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -63,4 +64,47 @@ func countInAnOverload(w *world, moment time.Duration) string {
 	w.pass(w.Jitter) // so that it arrives first
 	caller.says("GET a", "_")
 	return publisher.send("PUBLISH a 42").next().String()
+}
+
+// journal/bugs/read-passed-a-subscription.md
+func TestKnownIssueAReadPassesASubscriptionAtAHandover(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	machine, home := w.NewMachine("next"), w.active("result")
+	next := must(gateway.Start(machine.Boot(), w.config, nil, nil))
+	sub := w.dial().says("SUBSCRIBE other", "*[…")
+	w.pass(100 * ms)
+	sub.goesOnAt(next, machine, w.giveAway())
+	caller := w.dial().says("DEL result", ":0") // which has yet to move
+	w.Slow(machine, home, 100*ms, 0)
+	sub.send("SUBSCRIBE result")
+	w.pass(ms)
+	count := caller.says("GET result", "_").send("PUBLISH result 42").next()
+	sub.expect(`*[$"subscribe"…`)
+	known.Issue(t, count.String() == ":0", "PUBLISH gave %s", count)
+}
+
+// journal/bugs/arriving-subscriber-counted-too-soon.md
+func TestKnownIssueASubscriberIsCountedBeforeItHears(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	publisher := w.dialer("news")().says("PUBLISH news 0", ":0")
+	w.Slow(w.active(w.keyApartFrom("news")), w.front, 100*ms, 0)
+	sub := w.dial().send("PSUBSCRIBE n*")
+	w.pass(50 * ms)
+	count := publisher.send("PUBLISH news first").next()
+	sub.expect("*[…")
+	publisher.says("PUBLISH news second", ":1")
+	heard := sub.next().Parts[3].Text
+	known.Issue(t, count.String() == ":1" && heard == "second", "the first PUBLISH gave %s, and the subscriber began with the %s", count, heard)
+}
+
+// journal/bugs/message-waited-for-a-script.md
+func TestKnownIssueMailWaitsBehindADirectMessageThatWaitsForAScript(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	direct := w.dialer("b")().says("PUBLISH {a}news x", ":0")
+	w.dial().runLongScript(3 * time.Second)
+	direct.send("PUBLISH {a}news direct")
+	w.pass(30 * ms)
+	commands := inMulti("INCR b", "PUBLISH {a}news hello")
+	reply := w.dial().send(commands...).lastOf(len(commands)).String()
+	known.Issue(t, strings.HasPrefix(reply, "-UNKNOWN"), "EXEC gave %s", reply)
 }
