@@ -39,6 +39,7 @@ type account struct {
 	settings     partmap.Settings // only its Partitions
 	queues       []queue          // by partition; nil until a node has given the map
 	allCrossings window
+	heavyMail    heavyMail
 
 	probedAt, doubtedAt, doubtsSince host.Instant
 }

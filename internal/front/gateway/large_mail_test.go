@@ -5,24 +5,68 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/front/gateway"
 )
 
 func TestASurgeOfTransactionsWithLargeMessagesLeavesNoneInDoubt(t *testing.T) {
-	const clients = 150
+	message := strings.Repeat("v", 200_000)
 	w := newWorld(t, gateway.Config{RefuseAfter: gateway.DefaultRefuseAfter})
+	w.leavesNoneOfASurgeInDoubt(func(i int) []string {
+		return inMulti(fmt.Sprint("INCR version", i), fmt.Sprint("PUBLISH page", i, " ", message))
+	})
+}
+
+func TestASurgeOfLargeMessagesOverManyPairsOfNodesLeavesNoneInDoubt(t *testing.T) {
+	const nodes = 10
+	message := strings.Repeat("v", 600_000)
+	for name, transaction := range map[string]func(int) []string{
+		"to a second channel": func(i int) []string {
+			return inMulti(fmt.Sprint("INCR version", i), fmt.Sprint("PUBLISH page", i, " changed"), "PUBLISH all "+message)
+		},
+		"to one channel": func(i int) []string {
+			return inMulti(fmt.Sprint("INCR version", i), "PUBLISH all "+message)
+		},
+		"from one slot": func(i int) []string {
+			return inMulti(fmt.Sprint("INCR {version}", i), fmt.Sprint("PUBLISH page", i, " ", message))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, gateway.Config{RefuseAfter: gateway.DefaultRefuseAfter})
+			w.wipe()
+			for i := len(w.nodes); i < nodes; i++ {
+				w.machines, w.nodes = append(w.machines, w.NewMachine(fmt.Sprint("n", i))), append(w.nodes, nil)
+				w.config.Nodes = append(w.config.Nodes, fmt.Sprint("n", i, ":7000"))
+			}
+			for i := range w.nodes {
+				w.start(i)
+			}
+			w.pass(2000 * ms)
+			w.ask(admin.Request{Op: admin.OpInit, Init: &admin.Init{Nodes: nodes, Partitions: 16, Copies: 3, MinCopies: 2}})
+			w.settle()
+			w.restartGateway(w.config.Nodes...)
+			w.dial().says("SET a 1", "+OK")
+			w.leavesNoneOfASurgeInDoubt(transaction)
+		})
+	}
+}
+
+// leavesNoneOfASurgeInDoubt has many clients each send a transaction that begins with INCR, while the nodes are far apart.
+func (w *world) leavesNoneOfASurgeInDoubt(transaction func(client int) []string) {
+	const clients = 150
 	w.ShortIO = 0
 	for i, m := range w.machines {
 		for _, other := range w.machines[:i] {
 			w.Slow(m, other, 25*ms, 0)
 		}
 	}
-	left, replies, message := clients, map[string]int{}, strings.Repeat("v", 200_000)
+	left, replies := clients, map[string]int{}
 	for i := range clients {
 		c := w.dial()
 		w.clients.Go(func() {
-			c.send("MULTI", fmt.Sprint("INCR version", i), fmt.Sprint("PUBLISH page", i, " ", message), "EXEC")
-			for range 3 {
+			commands := transaction(i)
+			c.send(commands...)
+			for range len(commands) - 1 {
 				_, _ = c.receive()
 			}
 			reply, _ := c.receive()
@@ -32,7 +76,7 @@ func TestASurgeOfTransactionsWithLargeMessagesLeavesNoneInDoubt(t *testing.T) {
 		})
 	}
 	if w.await(func() bool { return left == 0 }); replies["*[:1"] == 0 || replies["*[:1"]+replies["-UNAVAILABLE"] != clients {
-		t.Errorf("they got %v", replies)
+		w.t.Errorf("they got %v", replies)
 	}
 }
 

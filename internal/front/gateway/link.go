@@ -66,9 +66,8 @@ type link struct {
 	flying    int
 	writes    uint64 // counts the times that out has been offered to the socket
 	heavy     window
-	heavyMail map[string]*window // by the address of the channel's node, or "" if that is not known
-	toldName  bool               // the node knows whose the connection is
-	toldWide  bool               // the node knows the listener's topics that any partition may have
+	toldName  bool // the node knows whose the connection is
+	toldWide  bool // the node knows the listener's topics that any partition may have
 	// briefs counts the times that the node has been told a feed's topics, and briefed those that it has taken.
 	briefs, briefed int64
 	waiters         int // blocked pops and inquiries that rely on it to call them

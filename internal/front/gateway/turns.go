@@ -125,7 +125,8 @@ func (c *client) awaitWindow(q *queue, win *window, st *step, weight int) verdic
 	w, timeout := c.worker, c.worker.cfg.Timeout
 	moving := w.now.Sub(win.movedAt) < win.stuckAfter(timeout)
 	until, end := c.startsBy(q, win), expires
-	if moving && w.mayRefuse() && (win.waiting >= w.crowd() || win.queue == nil && w.now.Sub(win.since) >= timeout/2) {
+	// Heavy mail goes from line to line, so a short one does not show that there is no overload.
+	if moving && w.mayRefuse() && (win.waiting >= w.crowd() || win.stage != nil || win.queue == nil && w.now.Sub(win.since) >= timeout/2) {
 		until, end = c.dueIn(q).Add(-w.answerTime()), overloads
 	}
 	switch {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/platform/host"
 )
 
@@ -17,8 +16,8 @@ import (
 // share their link's. So do light ones while it is congested, since hundreds of queues' windows add up to too much.
 //
 // A transaction or script that may publish is not over until its messages are posted, and counts for that long. Those have
-// a window of their own, so that a channel's home which is slow or out holds up no other command. The heavy ones have one
-// for each pair of nodes, that of the keys and that of the channel, so that they too wait only for nodes which they need.
+// a window of their own, so that a channel's home which is slow or out holds up no other command. The heavy ones have
+// several (large_mail.go).
 
 const (
 	heavyWeight = 32 << 10
@@ -64,9 +63,9 @@ type window struct {
 	queue   *queue       // nil for a link's
 	// ofAll says that it is an account's, for the crossings of all homes (pacing.go).
 	ofAll  bool
-	ofMail bool // its requests count until their messages are posted
-	nodes  int  // if it is for a pair of them: how many there are
-	opened bool // it is among its worker's
+	ofMail bool       // its requests count until their messages are posted
+	stage  *mailStage // nil unless they are also heavy
+	opened bool       // it is among its worker's
 }
 
 func (q *queue) windowFor(weight int) *window {
@@ -77,37 +76,17 @@ func (q *queue) windowFor(weight int) *window {
 	return &q.light
 }
 
-// mailWindowFor is windowFor for a request that may publish.
-func (q *queue) mailWindowFor(weight int, publications pubsub.Publications) *window {
-	if weight < heavyWeight {
-		q.mailing.queue, q.mailing.ofMail = q, true
-		return &q.mailing
-	}
-	l, home := q.link, ""
-	if slot, known := publications.FirstHome(); known {
-		home = q.account.queueFor(slot).link.addr
-	}
-	if l.heavyMail == nil {
-		l.heavyMail = map[string]*window{}
-	}
-	win := l.heavyMail[home]
-	if win == nil {
-		win = &window{ofMail: true}
-		l.heavyMail[home] = win
-	}
-	win.nodes = len(q.account.links)
-	return win
+func (w *worker) hasRoomIn(win *window) bool {
+	return win.load-win.stage.overlooked() < w.sizeOf(win)
 }
-
-func (w *worker) hasRoomIn(win *window) bool { return win.load < w.sizeOf(win) }
 
 func (w *worker) sizeOf(win *window) int {
 	least, most := leastLight, mostLight
 	switch {
 	case win.ofAll:
 		return min(leastOfAllCrossings+3*w.lately(&win.line), mostHeavy) // less, since a take-back queues too
-	case win.nodes > 0: // all pairs together get about as much as a link, though each may overshoot by a request
-		return min(leastHeavy/(win.nodes*win.nodes)+1+w.lately(&win.line), mostHeavy)
+	case win.stage != nil:
+		return min(win.stage.least+w.lately(&win.line), mostHeavy)
 	case win.queue == nil:
 		least, most = leastHeavy, mostHeavy
 	case win.ofCrossings():
@@ -127,7 +106,7 @@ func (w *worker) sizeOf(win *window) int {
 
 // stuckAfter is how long a window may go without an answer before that is taken for an outage.
 func (win *window) stuckAfter(timeout time.Duration) time.Duration {
-	if win.nodes > 0 { // each of the two saves it in turn
+	if win.stage != nil { // each of two nodes saves it in turn
 		return timeout / 2
 	}
 	return timeout / 4
@@ -139,7 +118,7 @@ func (w *worker) isFull(win *window) bool { return win.waiting > 0 || !w.hasRoom
 // load counts a request against its window.
 func (q *queue) load(r *request, weight int) {
 	if r.mayPublish {
-		q.mailWindowFor(weight, r.publications).add(r, weight, q.account.now)
+		q.mailWindowOf(weight, r.publications).add(r, weight, q.account.now)
 	} else {
 		q.windowFor(weight).add(r, weight, q.account.now)
 	}
@@ -156,6 +135,10 @@ func (win *window) burden(weight int, now host.Instant) {
 	}
 	win.load += weight
 	win.count++
+	for _, sum := range win.stage.sums() {
+		sum.burden(weight, now)
+		sum.stage.attribute(win.stage, weight)
+	}
 }
 
 // unload ends that. It accepts a request that counts against none.
@@ -167,6 +150,10 @@ func (w *worker) unload(r *request) {
 }
 
 func (w *worker) lighten(win *window, weight int) {
+	for _, sum := range win.stage.sums() {
+		w.lighten(sum, weight)
+		sum.stage.attribute(win.stage, -weight)
+	}
 	win.count--
 	if win.load -= weight; win.waiting > 0 && !win.opened {
 		win.opened, w.turns.opened = true, append(w.turns.opened, win)
@@ -179,12 +166,19 @@ func (w *worker) noteAnswer(r *request, replyBytes int) {
 		x.account.noteCrossed(r)
 	}
 	if win := r.window; win != nil {
-		win.movedAt = w.now
-		win.done.add(r.weight, w.now, w.period())
+		w.noteMoved(win, r.weight)
 		if r.shared {
 			replyBytes /= sharedFraction
 		}
 		w.replySizes.note(r.kind, replyBytes)
+	}
+}
+
+func (w *worker) noteMoved(win *window, weight int) {
+	win.movedAt = w.now
+	win.done.add(weight, w.now, w.period())
+	for _, sum := range win.stage.sums() {
+		w.noteMoved(sum, weight)
 	}
 }
 
