@@ -33,6 +33,8 @@ type listener struct {
 	// wide has the topics that may have messages in any partition, and wideKeys counts those of key events.
 	wide     map[pubsub.Topic]bool
 	wideKeys int
+	// untold has those whose counts the nodes get in its next turn. Each may name every user's limits, so a crowd's go as one.
+	untold map[pubsub.Topic]bool
 
 	serial    uint64 // the last tag or ask
 	refreshAt host.Instant
@@ -72,6 +74,7 @@ type feed struct {
 func (a *account) listening() *listener {
 	if a.listener == nil {
 		a.listener = &listener{account: a, wide: map[pubsub.Topic]bool{}, feeds: make([]feed, len(a.queues))}
+		a.listener.untold = map[pubsub.Topic]bool{}
 		a.listener.name = strconv.FormatUint(a.host.Random(), 16)
 		a.listener.task, a.listener.matcher = a.NewTask(a.listener.run), a.NewTask(a.listener.catchUp)
 	}
@@ -127,13 +130,12 @@ func (l *listener) recount(t pubsub.Topic, moves ...subscriberMove) {
 	e := l.index.Find(t)
 	slot, keys := t.Source()
 	topics, keyTopics := l.wide, &l.wideKeys
-	if slot == pubsub.Everywhere {
-		for _, to := range l.account.links {
-			if to.toldWide {
-				l.tell(to, t, e, moves...)
-			}
-		}
-	} else {
+	switch {
+	case slot == pubsub.Everywhere && l.namesLimits:
+		l.untold[t] = true
+	case slot == pubsub.Everywhere:
+		l.tellAll(t, moves...)
+	default:
 		f := &l.sources(t)[0]
 		if f.topics == nil {
 			f.topics = map[pubsub.Topic]bool{}
@@ -151,6 +153,14 @@ func (l *listener) recount(t pubsub.Topic, moves ...subscriberMove) {
 		*keyTopics += len(topics) - before
 	}
 	l.task.Post()
+}
+
+func (l *listener) tellAll(t pubsub.Topic, moves ...subscriberMove) {
+	for _, to := range l.account.links {
+		if to.toldWide {
+			l.tell(to, t, l.index.Find(t), moves...)
+		}
+	}
 }
 
 // tell gives a node a topic's count, which is 0 for a nil entry.
@@ -177,6 +187,10 @@ func (l *listener) run() {
 	l.mindDepartures()
 	l.forgetArrivals()
 	l.changes, l.renewals = l.endOverdue(l.changes), l.endOverdue(l.renewals)
+	for _, t := range inOrder(l.untold) {
+		l.tellAll(t)
+	}
+	clear(l.untold)
 	refresh := l.refreshAt <= a.now
 	if refresh {
 		l.refreshAt = a.now.Add(refreshTime)

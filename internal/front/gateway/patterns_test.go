@@ -73,3 +73,35 @@ func TestPublishCountsOnlyThoseWhoMayHearIt(t *testing.T) {
 		login("root").says("PUBLISH a:1 x", ":3", "PUBLISH b:1 x", ":2", "PUBLISH c:1 x", ":1", "PUBLISH __keyevent@0__:set a:1", ":2")
 	})
 }
+
+func TestACrowdOfLimitedUsersPatternsHoldsUpNoMessage(t *testing.T) {
+	const crowd = 80
+	file := "root all root"
+	for i := range crowd {
+		file += fmt.Sprintf("\nu%d data pw prefix=%0900d:", i, i)
+	}
+	w := newWorldOf(t, file)
+	w.ShortIO = 0
+	dial, channel := w.dialer(w.keyAt(w.machines[0], "k")), w.keyAt(w.machines[1], "k")
+	publisher := dial().says("AUTH root root", "+OK", "PUBLISH "+channel+" x", ":0")
+	var subscribers []*conn
+	for i := range crowd {
+		subscribers = append(subscribers, dial().says(fmt.Sprint("AUTH u", i, " pw"), "+OK"))
+	}
+	w.Slow(w.machines[0], w.machines[1], 25*ms, 0) // so that bytes take time
+	w.takesAtMost(250*ms, func() {
+		left := crowd
+		for _, c := range subscribers {
+			w.clients.Go(func() {
+				c.send("PSUBSCRIBE *")
+				left--
+			})
+		}
+		w.await(func() bool { return left == 0 })
+		for _, c := range subscribers {
+			c.expect(`*[$"psubscribe"…`)
+		}
+		publisher.says("PUBLISH "+channel+" x", ":0")
+	})
+	publisher.says(fmt.Sprintf("PUBLISH %0900d: x", crowd-1), ":1")
+}
