@@ -200,7 +200,6 @@ func (g *Group) Propose(c *partmap.Command) error {
 		c = c.Grouped()
 	}
 	data := peer.Encode(c)
-	g.Wake.Post()
 	nodesOnly := *c
 	nodesOnly.Changes = nil
 	before, after := g.current.Voters(), g.current.Apply(&nodesOnly, g.applied.Index+1).Voters()
@@ -214,7 +213,9 @@ func (g *Group) Propose(c *partmap.Command) error {
 	} else {
 		err = g.raft.Propose(data)
 	}
-	g.proposed = err == nil
+	if g.proposed = err == nil; g.proposed { // else the caller would be woken to try again, without a pause
+		g.Wake.Post()
+	}
 	return err
 }
 
