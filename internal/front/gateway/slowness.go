@@ -82,9 +82,11 @@ type standstill struct {
 func (l *link) takePulse() {
 	if w := l.account.worker; l.flying > 0 {
 		w.standstill.pulseAt = cmp.Or(w.standstill.pulseAt, w.now.Add(w.period()))
-		w.turns.task.RunBy(w.standstill.pulseAt) // the link's own could run sooner, and forget it
 	}
 }
+
+// setTimer is called at the end of each round, since the timer may have fired in one that began just before its time.
+func (s *standstill) setTimer(w *worker) { w.turns.task.RunBy(cmp.Or(s.pulseAt, host.Never)) }
 
 // note is called at the start of each round.
 func (s *standstill) note(w *worker) {

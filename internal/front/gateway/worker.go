@@ -109,6 +109,7 @@ func (w *worker) EndRound() {
 	if w.turns.line.waiting+len(w.turns.opened) > 0 {
 		w.turns.task.Post()
 	}
+	w.standstill.setTimer(w)
 	w.counts.reads.publish()
 	w.counts.writes.publish()
 	w.tally.Publish()
