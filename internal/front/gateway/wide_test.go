@@ -76,15 +76,18 @@ func TestInfoCountsEachKeyOnceThroughMoves(t *testing.T) {
 
 // The slots of a node that is out of reach fill the window, so the others' start a few at a time, and each shows progress.
 func TestAWideReadGetsOneTimeoutForEach1024Slots(t *testing.T) {
-	t.Parallel()
-	w := newWorldAt(t, gateway.Config{}, format.Level3) // at which each slot has a request
-	c := w.dial().says(numbered("MSET", " k%d v", 100), "+OK")
-	w.Cut(w.front, w.machines[0])
-	for _, m := range w.machines[1:] {
-		w.Slow(m, w.front, 1100*ms, 0)
-	}
-	began := w.Now()
-	if c.says(numbered("EXISTS", " k%d", 2048), "-UNAVAILABLE…"); w.Now()-began > 2*gateway.DefaultTimeout+50*ms {
-		t.Errorf("it took %v", w.Now()-began)
-	}
+	atEachLevel(t, gateway.Config{}, func(w *world) {
+		c := w.dial().says(numbered("MSET", " k%d v", 100), "+OK")
+		w.Cut(w.front, w.machines[0])
+		for _, m := range w.machines[1:] {
+			w.Slow(m, w.front, 1100*ms, 0)
+		}
+		began, want := w.Now(), ":100" // as a transaction, it goes round the cut
+		if w.level == format.Level3 {
+			want = "-UNAVAILABLE…"
+		}
+		if c.says(numbered("EXISTS", " k%d", 2048), want); w.Now()-began > 2*gateway.DefaultTimeout+50*ms {
+			w.t.Errorf("it took %v", w.Now()-began)
+		}
+	})
 }
