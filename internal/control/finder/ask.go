@@ -17,6 +17,9 @@ const (
 	mostPlaces, mostMet = 384, 128
 	// answerTime allows for the node that is asked to look a name up, and dial it.
 	answerTime = 20 * time.Second
+	// repeatTime is longer than a dial. After that, a node that waits for its address asks again beside the open
+	// question, since a machine that has lost power never ends that.
+	repeatTime = 3 * time.Second
 )
 
 // A connection for peer.Find carries a question and an answer, and then a verdict if the question asks for one.
@@ -92,7 +95,9 @@ func (f *Finder) ask(addrs []string, check string, now host.Instant) {
 		if addr == "" {
 			continue
 		}
-		if p := f.place(addr); !p.asking && (p.askedAt == 0 || now.Sub(p.askedAt) >= askInterval) && !p.foundVacant(check, now.Add(wordTime/2)) {
+		p := f.place(addr)
+		free := !p.asking || !f.sure && now.Sub(p.askedAt) >= repeatTime
+		if free && (p.askedAt == 0 || now.Sub(p.askedAt) >= askInterval) && !p.foundVacant(check, now.Add(wordTime/2)) {
 			f.start(p, check, now)
 		}
 	}
@@ -110,7 +115,7 @@ func (f *Finder) start(p *place, check string, now host.Instant) {
 			}
 			_ = c.Close()
 		}
-		f.Loop.Do(func() { f.heardVerdict(p, check, v, err) })
+		f.Loop.Do(func() { f.heardVerdict(p, now, check, v, err) })
 	})
 }
 
@@ -148,8 +153,8 @@ func (f *Finder) heardAnswer(p *place, from peer.Identity, a *answer) {
 	f.meet(from)
 }
 
-func (f *Finder) heardVerdict(p *place, checked string, v verdict, err error) {
-	p.asking, p.endedAt = false, f.host.Now()
+func (f *Finder) heardVerdict(p *place, askedAt host.Instant, checked string, v verdict, err error) {
+	p.asking, p.endedAt = p.asking && p.askedAt != askedAt, f.host.Now()
 	switch {
 	case v == occupied:
 		f.foundTwin(p, checked)

@@ -78,6 +78,28 @@ func (c *cluster) expectAt(s *server) {
 	}))
 }
 
+// Their machines lose power while they call its old address, so nothing ends its connections to them.
+func TestAMovedNodeAsksAgainWhenItsWitnessesFallSilent(t *testing.T) {
+	underLoad(t, nodes(3), func(c *cluster, wait func(time.Duration)) {
+		mover := c.inService()[0]
+		move := func() {
+			c.crash("fault: new addresses", true, mover)
+			mover.readdress()
+			mover.start()
+		}
+		move()
+		c.expect(c.settle())
+		old, silent := mover.profile.PeerAddr, c.world.NewMachine("silent")
+		silent.PowerCut()
+		move()
+		c.world.Route(old, silent)
+		wait(500 * ms)
+		c.crash("fault: power cut", true, c.others(mover)...)
+		c.heal()
+		c.expect(c.await("its new address", 7*time.Second, func() bool { return c.latest.NodeNamed(mover.Name()).PeerAddr != old }))
+	})
+}
+
 func TestNodesFindEachOtherAtNewAddresses(t *testing.T) {
 	for _, size := range [][2]int{{1, 1}, {2, 2}, {4, 2}, {3, 3}, {4, 4}, {9, 9}} {
 		t.Run(fmt.Sprintf("%d of %d", size[1], size[0]), func(t *testing.T) {
