@@ -4,10 +4,12 @@
 
 **How it showed.** A `FLUSHALL` beside a full disk got `UNKNOWN` for only some of its slots after 0.8 s, and `P8 answered` said that the gateway had given up early.
 
-**Cause.** P8 gives that answer to a write across slots that ran in part. The rule knew such a write by its keys, and a flush names none.
+**Cause.** One partition had refused its part with `OOM`, and P8 gives that answer to a write across slots that ran in part. The rule knew such a write by its keys, and a flush names none.
 
-**Fix.** A flush with just that answer is judged like other such writes.
+**Fix.** A flush may get `UNKNOWN` early only if a disk was full during it, or in the second before.
 
-**Test.** That seed.
+The first fix went by the reply's text. A second reader (a model) found that a flush which times out gets the same text, so the rule could no longer fail for any flush.
+
+**Tests.** That seed, and five cases of `TestGatewayRules`, from "a full disk refuses part of a flush" on. The rule must fail in four.
 
 **Cost.** None.

@@ -3,6 +3,7 @@ package check
 import (
 	"slices"
 	"strings"
+	"time"
 )
 
 // P8 leaves UNKNOWN for four causes: an outage longer than the timeout, an id lost to a restore or a recovery, a reply
@@ -96,8 +97,16 @@ func (k *checker) lacksCause(q *inquest) string {
 // takes a later fault, or one that parts only a gateway from it. For one that is tied, any fault can do that.
 func (k *checker) mayHaveBeenOut(q *inquest, partition int) bool {
 	served := q.served[partition]
-	return served == nil || slices.ContainsFunc(k.faults.spans, func(f *call) bool {
+	return served == nil || q.tied[partition] && k.heldMessages(q) || slices.ContainsFunc(k.faults.spans, func(f *call) bool {
 		parts := (q.tied[partition] || len(f.Nodes) == 0 || slices.Contains(f.Nodes, q.Node)) && served.sent-relinkTime <= f.got
 		return f.sent <= q.got && (served.sent <= f.sent || parts)
 	})
+}
+
+// holdTime is how long a node that has restarted may hold messages, and what is behind them, while it takes other writes.
+const holdTime = int64(800 * time.Millisecond)
+
+// heldMessages reports that a node's wait for its address, and then that hold, took as much of a call's time as an outage must.
+func (k *checker) heldMessages(q *inquest) bool {
+	return slices.ContainsFunc(k.gateways.returns, func(r *call) bool { return r.sent <= q.got && q.got-q.timeout/4 <= r.got+holdTime })
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/sha1" //nolint:gosec // Redis names scripts by it
 	"encoding/hex"
-	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -22,6 +21,7 @@ type gateways struct {
 	timeouts map[string]int64 // by address
 	calms    []*call
 	stalls   []*call
+	returns  []*call
 
 	inquests []*inquest
 	backlogs map[connID]backlog
@@ -66,6 +66,8 @@ const (
 	tripTime = int64(50 * time.Millisecond)
 	// noticeTime is how far a client's view of a gateway's fault may be from the record's.
 	noticeTime = int64(250 * time.Millisecond)
+	// sweepWidth is how many partitions a sweep must cover in one timeout.
+	sweepWidth = 32
 )
 
 // allowedFor is how long a call may take after its turn has come, and any timeout of its own has ended. P8 gives it
@@ -162,7 +164,7 @@ func (k *checker) checkRelayed(c *call) {
 	}
 	wellSince := func(t int64) bool { return k.report.Timed && !k.faults.touched(c.Node, t, c.got) }
 	// Neither a lost id nor a write that fails in one of its slots has to wait.
-	timedOut := code == "UNAVAILABLE" || code == "UNKNOWN" && k.lossEnded == 0 && !spansSlots(c) && !flushedInPart(c)
+	timedOut := code == "UNAVAILABLE" || code == "UNKNOWN" && k.lossEnded == 0 && !spansSlots(c) && !k.flushMetFullDisk(c)
 	patience := timeout + blocksFor(c)
 	took := c.Got - until
 	owed := blocksFor(c) > 0 && took > allowed && !calm && code != "UNAVAILABLE" && k.mayBeLate(c, max(c.Sent, before.Popped), until, allowed)
@@ -180,11 +182,21 @@ func (k *checker) checkRelayed(c *call) {
 	case !wellSince(before.Began):
 	case timedOut && c.Got-before.Began < patience*9/10:
 		k.violate(RuleAnswered, "a gateway gave up before its timeout of %v", time.Duration(timeout)).by(c)
-	case took > allowed && !c.Idle && !sweeps(c) && !owed:
+	case took > allowed && !c.Idle && (!sweeps(c) || k.count <= sweepWidth) && !owed:
 		k.violate(RulePrompt, "a gateway with a timeout of %v took %v", time.Duration(timeout), time.Duration(took)).by(c)
 	case calm && c.Reply == nil && blocksFor(c) > allowed:
 		k.checkWoken(c, allowed)
 	}
+}
+
+// roomTime is how long nodes may take to find that a disk has room again.
+const roomTime = int64(time.Second)
+
+// flushMetFullDisk reports that a partition may have refused its part of a flush. The reply is the same as for a timeout.
+func (k *checker) flushMetFullDisk(c *call) bool {
+	return flushes(c) && slices.ContainsFunc(k.faults.spans, func(f *call) bool {
+		return f.Note == FullDisk && f.sent <= c.got && c.sent-roomTime <= f.got
+	})
 }
 
 // ScriptHash is the name by which EVALSHA runs a script.
@@ -214,9 +226,4 @@ func scriptOf(args []string) string {
 		return sources[args[1]]
 	}
 	return ""
-}
-
-// flushedInPart reports a flush that some partition refused. It names no keys, yet is a write across slots.
-func flushedInPart(c *call) bool {
-	return flushes(c) && strings.Contains(fmt.Sprint(c.Reply), "in only some of its slots")
 }

@@ -39,6 +39,12 @@ func TestGatewayRules(t *testing.T) {
 	messageAt := func(ms int64) check.Event {
 		return with(relayed("x", ms, 1000, "PUBLISH n <1>", unknown), func(e *check.Event) { e.Kind, e.Note = check.KindPublish, "n" })
 	}
+	returnAt := func(ms int64) check.Event {
+		return check.Event{Kind: check.KindReturn, Source: "x", Sent: ms * 1e6, Got: ms * 1e6}
+	}
+	bystanderAt7 := callAt("y", 7400, "INCR {n}m", int64(1))
+	fullDisk := with(nodeDown, func(e *check.Event) { e.Note = check.FullDisk })
+	inPart := check.Error{Text: "UNKNOWN The write may have been saved in only some of its slots"}
 	lateRead := relayed("x", 3000, 1100, "MGET n m", []any{nil, nil})
 	popAt3 := relayed("x", 3000, 7000, "BLPOP q 1", []any{"q", "<1>"})
 	refusedAround3 := relayed("y", 2200, 1000, "INCR {q}n", unavailable)
@@ -95,6 +101,18 @@ func TestGatewayRules(t *testing.T) {
 		"a message's doubt with no fault": {[]check.Event{with(relayed("x", 100, 1000, "PUBLISH news <1>", unknown), func(e *check.Event) {
 			e.Kind, e.Note = check.KindPublish, "news"
 		})}, check.RuleCause},
+
+		"a message is held at a new address": {[]check.Event{nodeDown, returnAt(7200), messageAt(7000), bystanderAt7}, ""},
+		"it is held for too long":            {[]check.Event{nodeDown, returnAt(6900), messageAt(7000), bystanderAt7}, check.RuleCause},
+		"the address is taken only later":    {[]check.Event{nodeDown, returnAt(8100), messageAt(7000), bystanderAt7}, check.RuleCause},
+		"a plain write is held there":        {[]check.Event{nodeDown, returnAt(7200), relayed("x", 7000, 1000, "INCR n", unknown), bystanderAt7}, check.RuleCause},
+
+		"a full disk refuses part of a flush":   {[]check.Event{fullDisk, relayed("x", 100, 500, "FLUSHALL", inPart)}, ""},
+		"it is given up early in another fault": {[]check.Event{nodeDown, relayed("x", 100, 500, "FLUSHALL", inPart)}, check.RuleAnswered},
+		"the disk has long had room":            {[]check.Event{fullDisk, relayed("x", 6500, 500, "FLUSHALL", inPart)}, check.RuleAnswered},
+		"it is unavailable early":               {[]check.Event{fullDisk, relayed("x", 100, 500, "FLUSHALL", unavailable)}, check.RuleAnswered},
+		"another write is given up early there": {[]check.Event{fullDisk, relayed("x", 100, 500, "INCR n", inPart)}, check.RuleAnswered},
+		"a sweep of one partition is late":      {[]check.Event{relayed("x", 100, 1200, "DBSIZE", unavailable)}, check.RulePrompt},
 
 		"a timeout in a calm":              {[]check.Event{calm, outage, doubt}, check.RuleAnswered},
 		"an error before the timeout":      {[]check.Event{relayed("x", 100, 500, "GET n", unavailable)}, check.RuleAnswered},

@@ -28,6 +28,8 @@ const (
 	// KindFault says that Nodes were not running, or not connected, from Sent
 	// to Got. A Got of zero means that the fault never ended.
 	KindFault Kind = "fault"
+	// KindReturn says that a node which was started at a new address took it at Got. It had refused its peers until then.
+	KindReturn Kind = "return"
 	// KindGateway says that Node is a gateway, which holds a command for Timeout at most.
 	KindGateway Kind = "gateway"
 	// KindCalm says that from Sent to Got, faults came one at a time to a healthy cluster. Each was
@@ -54,6 +56,9 @@ const (
 	// KindFinished says that a workload read back its keys and drained its streams.
 	KindFinished Kind = "finished"
 )
+
+// FullDisk is the Note of that fault.
+const FullDisk = "fault: full disk"
 
 // Event is one line of a record. Times are nanoseconds on the source's clock.
 // A connection's calls stand in the order sent; other order does not matter, so

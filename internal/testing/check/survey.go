@@ -65,6 +65,8 @@ func (k *checker) learnSetting(s *survey) bool {
 			k.gateways.calms = append(k.gateways.calms, c)
 		case KindStall:
 			k.gateways.stalls = append(k.gateways.stalls, c)
+		case KindReturn:
+			k.gateways.returns = append(k.gateways.returns, c)
 		case KindClock:
 		default:
 			k.violate(RuleRecord, "event %d is of unknown kind %q", c.Serial, c.Kind)

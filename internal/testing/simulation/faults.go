@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/testing/check"
 	"example.com/baton/internal/testing/simhost"
 	"example.com/baton/internal/testing/workload"
 )
@@ -194,7 +195,7 @@ func fillDisk(c *cluster, s *server) {
 	d.CopyOnWrite = c.oneIn(3)
 	d.Capacity = d.Used() + pick[int64](c.run, 0, 8<<10, 64<<10)
 	s.diskShortUntil = c.world.Now() + time.Hour
-	c.forAWhile("fault: full disk", func() { d.Capacity, s.diskShortUntil = 1<<40, c.world.Now() }, s)
+	c.forAWhile(check.FullDisk, func() { d.Capacity, s.diskShortUntil = 1<<40, c.world.Now() }, s)
 }
 
 func failWrite(c *cluster, s *server) {

@@ -6,6 +6,7 @@ import (
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/control/consensus"
+	"example.com/baton/internal/testing/check"
 )
 
 // roleLimit is P5's.
@@ -57,6 +58,9 @@ func (c *cluster) heard(s *server, l logLine) {
 	case "trimmed a copy", "no other copy has older history":
 		c.noteTrim(s, l)
 		return
+	case "this node has a new address":
+		now := c.record.Now()
+		c.record.Add(check.Event{Kind: check.KindReturn, Sent: now, Got: now})
 	case "a file is damaged":
 		// A clone has what its original had, and a crash may tear the last write to the Raft file.
 		if c.mix != nil && slices.Contains(c.servers, s) && !s.everDamaged && !c.dataLost && l.value("file").String() != "raft" {
