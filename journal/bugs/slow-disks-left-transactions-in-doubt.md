@@ -13,5 +13,6 @@
 **Test.** `TestContendedTransactionsAreNotInDoubtIfSyncsTakeMuchOfTheTimeout`.
 
 **Cost.** Fewer of such a burst commit: 6 in place of 9, at 120 ms. A partition for which transactions have waited a tenth of the timeout gets one empty write at a time from each worker.
+Contending transactions that all succeed also lose over a third of their rate. An independent tester (a model) ran the fix, 515af65f, beside its parent on real processes: commits fell from 42.4 to 25.0 a second with syncs of 10 ms, and from 13.4 to 8.6 with 30 ms. Probably the empty writes keep a sync under way, which each step must wait for. That was not traced.
 
 **What is left.** With syncs of 250 ms, 1 of 96 got `UNKNOWN`. The saves of a single transaction then take about the whole timeout.

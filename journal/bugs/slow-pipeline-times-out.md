@@ -16,7 +16,10 @@ No job is slow for long in the simulator, so a trial build made a third of all j
 
 **Cost.** One more round trip for each 200 ms of a slow pipeline: 300 scripts took 9.5 s, and 9.0 s before, in single runs.
 
-**What remains.** Other clients' writes still wait behind a burst that a fault has made the gateway send twice, or that has a message between it and them.
+**A burst that a fault has had sent twice** no longer holds others up, since its numbers are skipped (`gateway/skip.go`). On three real nodes, the active was killed, or the partition moved, during 150 slow scripts. In one run each, all of four other clients' 392 and 188 writes succeeded, within 0.6 s.
+
+**Still open: a message between a burst and other clients' writes** (`e2e/known/a_message_keeps_writes_behind_a_burst.py`). No write passes a letter, and no letter passes anything. With one client publishing, 42 of 70 writes were refused with no fault, and 53 of 99 after a kill.
+A trial build ordered the letter of a `PUBLISH` as any other request of its client's (`sender` and `sendAhead` in `recall.go`). In one run each, none of 256 and 284 was refused. It changes what keeps messages in order, and there was no time to run it in the simulator, so it is left out. It does nothing for a transaction's messages.
 
 **It came back for commands that stand in no queue:** `PUBLISH`, those across slots such as `MSET`, and sweeps. Both this rule and that for a connection's own long script went by the queue. So a `PUBLISH` behind 2 s of scripts was sent and answered `UNKNOWN` in the same instant. A tester (a model) showed it on real processes. Both rules now cover all of a connection's commands (`TestSlowCommandsUseUpNoTimeOfThosePipelinedBehindThem`).
 
