@@ -6,4 +6,6 @@
 
 **Cause,** by reading. [The check of the map](flushall-lost-its-check.md) holds the track, and dials the controller for longer than the gateway's timeout.
 
-**Tried.** A fix was begun, and not finished or tested.
+**Tried.** [A patch](../patches/pass-a-held-track.patch) for d8b2abdf hands the check back after 800 ms. In one run all 3,024 other writes succeeded, though the flush was still in doubt. It has not been through the test suite.
+
+**Case.** `e2e/known/flushall_leaves_others_in_doubt.py`.

@@ -10,3 +10,5 @@
 - A connection that has a `WATCH` during a handover lacks the scripts that its pool loads afterwards.
 
 **Tried.** Nothing yet.
+
+**Cases.** In `e2e/known`: `access/flood_and_crash_drop_others_scripts.py`, `access/crash_undoes_a_script_flush.py` and `handover_hides_a_script_from_a_watch.py`. The handover from v0.4.0 has none.

@@ -6,4 +6,6 @@
 
 **Cause,** by reading. Only transactions allow for the time that a save takes. A plain write can start with 60 to 180 ms left.
 
-**Tried.** Nothing for these two. [A related attempt](late-write-met-a-young-script.md) failed.
+**Tried.** Nothing for the plain writes, though [a related attempt](late-write-met-a-young-script.md) failed. [A patch](../patches/pass-a-held-track.patch) for the message passed one run, and has not been through the test suite.
+
+**Case.** `e2e/known/slow_syncs_leave_plain_writes_in_doubt.py`. The message has none.
