@@ -19,9 +19,10 @@ type Level uint8
 const (
 	Level3 Level = 3
 	Level4 Level = 4
+	Level5 Level = 5 // not released yet, so it takes every new format
 
 	Oldest = Level3
-	Latest = Level4 // that of a new cluster
+	Latest = Level5 // that of a new cluster
 )
 
 // OrOldest returns the level that a field stands for, even if it was left out.

@@ -22,7 +22,7 @@ func (d *draft) raiseLevel() {
 		}
 	}
 	for _, n := range d.m.Nodes {
-		if !d.hasStamped(n.ID, next) {
+		if next == format.Level4 && !d.hasStamped(n.ID, next) {
 			missed := *n
 			missed.Unfenced = true
 			d.setNode(&missed)

@@ -7,7 +7,7 @@ import (
 )
 
 // Version is the latest format version that this release reads.
-const Version = 4
+const Version = 5
 
 // Stamp is how a file states its format. The version is its low 16 bits.
 type Stamp uint32
@@ -17,7 +17,6 @@ const (
 	Format1 Stamp = 1
 	Format2 Stamp = 9<<16 | 2 // it was released with the number of its last draft in the high bits
 	Format3 Stamp = 3
-	Format4 Stamp = 4
 )
 
 // Current is the stamp of most new files, at any format level. Only the file by which a program enters a folder or a
@@ -32,7 +31,7 @@ func (s Stamp) Level() format.Level { return format.Level(uint16(s)).OrOldest() 
 
 // Check returns a VersionError unless this release reads files with that stamp.
 func (s Stamp) Check() error {
-	if s != Format1 && s != Format2 && s != Format3 && s != Format4 {
+	if s != Format1 && s != Format2 && (s < Format3 || s > Version) {
 		return VersionError{s}
 	}
 	return nil
