@@ -1,0 +1,11 @@
+# A transaction that was sent again got `@14674` for its reply
+
+**Found by** a tester who read 48c0cc8d against the code that uses its result. Random faults had missed it.
+
+**How it showed.** A `MULTI` across partitions had a `PUBLISH` and a value of over 64 KiB. After a failover its client got `@` and a slot number in place of `EXEC`'s reply, and hung. The transaction never ran.
+
+**Cause.** A home that hands a transaction to another stores a private reply, `@<slot>`. Since 48c0cc8d every repeat of an `EXEC` with a `PUBLISH` gets a receipt, and the home looked for a receipt before it looked for that mark.
+
+**Fix.** The mark is looked for first.
+
+**Test.** `TestATransactionThatIsSentAgainWhileItChoosesItsHomeGetsItsReply`.
