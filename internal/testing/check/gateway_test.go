@@ -44,6 +44,10 @@ func TestGatewayRules(t *testing.T) {
 	}
 	bystanderAt7 := callAt("y", 7400, "INCR {n}m", int64(1))
 	fullDisk := with(nodeDown, func(e *check.Event) { e.Note = check.FullDisk })
+	fullUntil := func(ms int64) check.Event {
+		return with(fault(ms-500, ms), func(e *check.Event) { e.Note = check.FullDisk })
+	}
+	refusedPop := relayed("x", 100, 5000, "BLPOP q 1", unavailable)
 	inPart := check.Error{Text: "UNKNOWN The write may have been saved in only some of its slots"}
 	lateRead := relayed("x", 3000, 1100, "MGET n m", []any{nil, nil})
 	popAt3 := relayed("x", 3000, 7000, "BLPOP q 1", []any{"q", "<1>"})
@@ -145,10 +149,14 @@ func TestGatewayRules(t *testing.T) {
 		"it had waited for a read across slots": {[]check.Event{
 			fault(1000, 9000), push, with(refusedAround3, func(e *check.Event) { e.Commands = [][]string{{"MGET", "a", "{q}n"}} }), refusedAround3, popAt3,
 		}, ""},
-		"it meets a second one":  {[]check.Event{fault(1000, 3100), fault(3500, 9000), push, refusedAround3, popAt3}, ""},
-		"it is late in a calm":   {[]check.Event{calm, outage, push, latePop}, check.RulePrompt},
-		"it is refused late":     {[]check.Event{outage, push, relayed("x", 100, 5000, "BLPOP q 1", unavailable)}, check.RulePrompt},
-		"it had nothing to take": {[]check.Event{outage, relayed("x", 100, 5000, "BLPOP q 1", nil)}, check.RulePrompt},
+		"it meets a second one":                            {[]check.Event{fault(1000, 3100), fault(3500, 9000), push, refusedAround3, popAt3}, ""},
+		"it is late in a calm":                             {[]check.Event{calm, outage, push, latePop}, check.RulePrompt},
+		"it is refused late":                               {[]check.Event{outage, push, relayed("x", 100, 5000, "BLPOP q 1", unavailable)}, check.RulePrompt},
+		"a full disk refused it, and then an outage began": {[]check.Event{fullUntil(1100), outage, push, refusedPop}, ""},
+		"that disk had room long before":                   {[]check.Event{fullUntil(-1000), outage, push, refusedPop}, check.RulePrompt},
+		"that outage was over long before":                 {[]check.Event{fullUntil(1100), outage, push, refusedPop, servedDirectly}, check.RulePrompt},
+		"there was nothing to refuse":                      {[]check.Event{fullUntil(1100), outage, refusedPop}, check.RulePrompt},
+		"it had nothing to take":                           {[]check.Event{outage, relayed("x", 100, 5000, "BLPOP q 1", nil)}, check.RulePrompt},
 		"its list had been emptied": {[]check.Event{
 			outage, push, relayed("y", 65, 10, "LPOP q", "<1>"), relayed("y", 80, 10, "LPOP q", nil), relayed("x", 100, 5000, "BLPOP q 1", nil),
 		}, check.RulePrompt},
