@@ -8,6 +8,8 @@
 
 **Fix.** Before its first save, a node removes a file of that name whose header is not its own.
 
-**Test.** `TestNothingStaysOfAnotherFileThatHadTheClocksName`.
+That was too little: in `transactions` seed 500193 at e4f9a9eb, a history file was copied over the `clock` of a running node, whose next save mended the header. Now every save checks.
 
-**Cost.** None.
+**Tests.** `TestNothingStaysOfAnotherFileThatHadTheClocksName`, `TestNothingStaysOfAFileThatTakesTheClocksPlaceWhileTheNodeRuns`.
+
+**Cost.** A save reads one block first, so a node reads four a second while any key has a deadline.
