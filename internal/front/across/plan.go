@@ -1,20 +1,16 @@
 package across
 
 import (
-	"fmt"
 	"iter"
 	"slices"
 
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
-	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/replica/admit"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/store"
 )
-
-var errTooWide = fmt.Sprintf("ERR a transaction's keys may be in at most %d partitions", once.MaxPartitions)
 
 // plan divides a transaction among its partitions.
 type plan struct {
@@ -59,7 +55,15 @@ func slotsOf(keys [][]byte) []int {
 // divide fills the plan, or returns the error that is the transaction's reply. The commands on some keys are not to be tried.
 func (p *plan) divide(req *Request, partitionOf func(slot int) record.PartitionID, untried []string) (failure string) {
 	*p = plan{home: share{partition: req.Copy.ID()}}
-	owners := map[string]*share{}
+	owners, shares := map[string]*share{}, map[record.PartitionID]*share{p.home.partition: &p.home}
+	shareOf := func(key []byte) *share {
+		id := partitionOf(resp.Slot(key))
+		if shares[id] == nil {
+			shares[id] = &share{partition: id, claim: claim{class: admit.Delete}}
+			p.lenders = append(p.lenders, shares[id])
+		}
+		return shares[id]
+	}
 	for _, st := range req.Job.Steps {
 		for key := range keysOf(st) {
 			if len(key) > store.MaxKeyBytes {
@@ -67,9 +71,7 @@ func (p *plan) divide(req *Request, partitionOf func(slot int) record.PartitionI
 			}
 			s := owners[string(key)]
 			if s == nil {
-				if s = p.shareOf(partitionOf(resp.Slot(key))); s == nil {
-					return errTooWide
-				}
+				s = shareOf(key)
 				owners[string(key)], s.keys = s, append(s.keys, key)
 			}
 			s.class = max(s.class, exec.ClassOf(st.Spec))
@@ -81,10 +83,7 @@ func (p *plan) divide(req *Request, partitionOf func(slot int) record.PartitionI
 		p.declare(st)
 	}
 	for _, w := range req.Watches {
-		s := p.shareOf(partitionOf(resp.Slot(w.Key)))
-		if s == nil {
-			return errTooWide
-		}
+		s := shareOf(w.Key)
 		s.watches = append(s.watches, w)
 	}
 	if removal := removalOf(&req.Job); removal != nil && len(p.lenders) == 1 && p.home.hasDestination(req.Job.Steps[0]) {
@@ -174,21 +173,6 @@ func neededAtHome(steps []exec.Step, owners map[string]*share, untried []string)
 // isMove reports whether a command takes data from its first key to its second.
 func isMove(s *command.Spec) bool {
 	return s.Name == "rename" || s.Name == "renamenx" || s.Name == "smove"
-}
-
-// shareOf returns nil if there would be too many.
-func (p *plan) shareOf(id record.PartitionID) *share {
-	if id == p.home.partition {
-		return &p.home
-	}
-	if i := slices.IndexFunc(p.lenders, func(s *share) bool { return s.partition == id }); i >= 0 {
-		return p.lenders[i]
-	}
-	if len(p.lenders)+1 == once.MaxPartitions {
-		return nil
-	}
-	p.lenders = append(p.lenders, &share{partition: id, claim: claim{class: admit.Delete}})
-	return p.lenders[len(p.lenders)-1]
 }
 
 // addStep adds one that runs in a share, or at the home if that is nil.

@@ -12,11 +12,7 @@ import (
 //
 // The record is of KindChanges, with hasTie set in its kind. It needs format level 4.
 
-const (
-	hasTie = 0x20
-	// MaxShares is how many lenders a transaction may have.
-	MaxShares = 63
-)
+const hasTie = 0x20
 
 // Role is the part that a record plays in a transaction.
 type Role uint8
