@@ -6,6 +6,6 @@
 
 **Cause.** A home that hands a transaction to another stores a private reply, `@<slot>`. Since 48c0cc8d every repeat of an `EXEC` with a `PUBLISH` gets a receipt, and the home looked for a receipt before it looked for that mark.
 
-**Fix.** The mark is looked for first.
+**Fix.** The mark is looked for first. A gateway also answers `UNKNOWN`, and logs an error, for any reply that does not start as RESP does, since a node of e4f9a9eb can still send one. The successor of a crashed gateway closes such a connection.
 
-**Test.** `TestATransactionThatIsSentAgainWhileItChoosesItsHomeGetsItsReply`.
+**Test.** `TestATransactionThatIsSentAgainWhileItChoosesItsHomeGetsItsReply` and `TestAStoredReplyThatIsNotRESPNeverReachesAClient`. A quarter of the seeds of `transactions` now have a client that sends such transactions.

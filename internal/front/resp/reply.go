@@ -43,6 +43,14 @@ func CutElement(b []byte) (e Element, rest []byte, ok bool) {
 	return e, b[next:], true
 }
 
+// BeginsReply reports whether a reply can start with a byte.
+func BeginsReply(b byte) bool { return beginsReply[b] }
+
+var beginsReply = [256]bool{
+	'+': true, '-': true, ':': true, ',': true, '#': true, '(': true, '_': true,
+	'$': true, '=': true, '*': true, '%': true, '~': true, '>': true,
+}
+
 // CutReply splits the first reply from what follows it.
 func CutReply(b []byte) (reply, rest []byte, whole bool) {
 	rest = b

@@ -27,6 +27,11 @@ var _ = area([]bug{
 		edits: []edit{{"front/gateway/crossing.go", "range r.watches {", "range r.watches[:min(1, len(r.watches))] {"}},
 	},
 	{
+		name: "receipt-hides-a-new-home", test: "front/gateway.TestATransactionThatIsSentAgainWhileItChoosesItsHomeGetsItsReply",
+		family: "transactions", symptom: "with a large value", odds: rare,
+		edits: []edit{{"front/across/home.go", "if len(reply) > 0 && reply[0] == rehomeMark {", "if _, mailed := t.gate().Receipt(); !mailed && len(reply) > 0 && reply[0] == rehomeMark {"}},
+	},
+	{
 		name: "stream-misnames-a-lenders-part", family: "transactions", symptom: "P10 parts",
 		edits: []edit{{"front/feed/parts.go", "ended.Attempt.ID, ended.Changed", "uint64(ended.Commit), ended.Changed"}},
 	},

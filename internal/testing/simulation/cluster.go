@@ -26,6 +26,7 @@ const (
 type shape struct {
 	messages  bool // the clients also publish and subscribe
 	crossings bool // and send transactions across slots
+	bulky     bool // of which some publish, and have a value that is too large to travel
 	queues    bool // and mostly use Redis streams
 	sweeps    bool // or list, count and flush the keys meanwhile
 	admin.Init
@@ -152,6 +153,7 @@ func (c *cluster) startLoad() {
 		config.Pause = cmp.Or(c.shape.clientPause, config.Pause)
 		config.Pause = pick(c.run, config.Pause, config.Pause, config.Pause/3)
 		config.Messages, config.Crossings, config.Sweeps = c.shape.messages, c.shape.crossings, c.shape.sweeps
+		config.Bulky = c.shape.bulky
 		if c.shape.queues {
 			config.Families = []workload.Family{workload.Queues, workload.Queues, workload.Queues, workload.Strings, workload.Transactions}
 		}

@@ -73,7 +73,7 @@ func Run(family Family, seed uint64, trace io.Writer) Result {
 	case Transactions, Queues, Sweeps: // which need the latest format level
 		s := newShape(r).withOtherTiming(r).withAge(seed).withReads(seed).withLoads(seed).withGateways(r)
 		s.crossings, s.queues, s.sweeps = true, family == Queues, family == Sweeps
-		s.ballast = s.ballast && !s.sweeps
+		s.ballast, s.bulky = s.ballast && !s.sweeps, family == Transactions && seed%4 == 3
 		err = runCluster(r, s, (*cluster).weatherStorm)
 	case Messages:
 		s := newShape(r).withLevel(seed).withOtherTiming(r).withGateways(r)

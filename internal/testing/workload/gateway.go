@@ -24,6 +24,11 @@ func (w *Workload) startGatewayClients() {
 			c.gateway = addr
 			w.clients.start(c.runSweeper)
 		}
+		if w.config.Bulky {
+			c := w.newClient(fmt.Sprint("bulky", i), patience)
+			c.gateway = addr
+			w.clients.start(c.runBulky)
+		}
 		if slices.Contains(w.config.Families, Blocking) {
 			c := w.newClient(fmt.Sprint("worker", i), workerBlock+patience)
 			c.gateway = addr

@@ -58,6 +58,8 @@ type Config struct {
 	GatewayTimeout time.Duration // as they were started with
 	// Crossings has those clients send transactions, scripts and commands across slots too.
 	Crossings bool
+	// Bulky adds a client at each gateway whose transactions publish, and rename a value that is too large to travel.
+	Bulky bool
 	// Sweeps adds clients that list, count and flush the keys amid such transactions, and give them short lifetimes.
 	// It needs a cluster that has no other keys, not even those of Messages.
 	Sweeps bool
