@@ -93,7 +93,11 @@ func (p *Predecessor) Prepare(g *gateway.Gateway, plaintext bool) error {
 }
 
 func loadScript(g *gateway.Gateway, m *message) {
-	_, _ = g.Scripts().For(m.Owner).Load(m.Script) // its client gets the error, when it sends the source again
+	scripts := g.Scripts().For(m.Owner)
+	if !m.Evaled {
+		scripts = scripts.Lasting()
+	}
+	_, _ = scripts.Load(m.Script) // its client gets the error, when it sends the source again
 }
 
 // TakeOver gives g the connections as they come, until Close. The channel yields nil once the ports are g's alone, or

@@ -41,7 +41,7 @@ func (k *Keeper) Salvage(ctx context.Context, g *gateway.Gateway, nodes Nodes) (
 	}
 	defer unmap()
 	for _, left := range trails.Scripts() {
-		if s, err := g.Scripts().For(script.Owner(left.Owner)).Load(left.Source); err == nil {
+		if s, err := g.Scripts().For(script.Owner(left.Owner)).Lasting().Load(left.Source); err == nil {
 			k.KeepScript(left.Owner, s.SHA1, s.Source)
 		}
 	}

@@ -96,12 +96,12 @@ func (s *Successor) brief(ports *Ports) error {
 
 func (s *Successor) sendScripts() error {
 	for script := range s.gateway.Scripts().All() {
-		key := script.SHA1 + string(script.Owner)
+		key := fmt.Sprint(script.SHA1, script.Lasting, script.Owner)
 		if s.scripts[key] {
 			continue
 		}
 		s.scripts[key] = true
-		if err := s.wire.say(&message{Script: script.Source, Owner: script.Owner}); err != nil {
+		if err := s.wire.say(&message{Script: script.Source, Owner: script.Owner, Evaled: !script.Lasting}); err != nil {
 			return err
 		}
 	}

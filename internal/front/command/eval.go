@@ -25,6 +25,30 @@ type Budget struct {
 	Locked bool
 	// Declared, if not nil, is the keys that it may use. They take the place of the rule of one slot.
 	Declared map[string]bool
+	// Scripts has by their hashes those that its transaction names, which may have left the cache since it began.
+	Scripts map[string]*script.Script
+}
+
+// ErrTextNoScript is the error for a hash whose script is not cached.
+const ErrTextNoScript = "NOSCRIPT No matching script. Please use EVAL."
+
+// ByHash reports whether the command is EVALSHA or EVALSHA_RO.
+func (s *Spec) ByHash() bool { return s.Name == "evalsha" || s.Name == "evalsha_ro" }
+
+// Source returns the script that the command brings, or nil if it is not EVAL, EVAL_RO or SCRIPT LOAD.
+func (s *Spec) Source(args [][]byte) []byte {
+	switch s.Name {
+	case "eval", "eval_ro":
+		return args[1]
+	case "script|load":
+		return args[2]
+	}
+	return nil
+}
+
+// SpellOut turns the arguments of a command that is ByHash into those of the one that brings this source.
+func SpellOut(args [][]byte, source []byte) {
+	args[0], args[1] = append([]byte("EVAL"), args[0][len("EVALSHA"):]...), source
 }
 
 const (
@@ -60,9 +84,12 @@ const (
 func RunScript(c *Call, b Budget) error {
 	spec, cache := byName.find(c.Args[0]), c.scripts()
 	var s *script.Script
-	if spec.Name == "evalsha" || spec.Name == "evalsha_ro" {
-		if s = cache.Find(c.Args[1]); s == nil {
-			c.fail("NOSCRIPT No matching script. Please use EVAL.")
+	if spec.ByHash() {
+		if s = b.Scripts[string(c.Args[1])]; s == nil {
+			s = cache.Find(c.Args[1])
+		}
+		if s == nil {
+			c.fail(ErrTextNoScript)
 			return nil
 		}
 	} else if s = cache.FindSource(c.Args[1]); s == nil {

@@ -52,9 +52,9 @@ func (cl *Client) Scripts(cache *script.Cache) script.View {
 // LoadedScripts is Scripts for SCRIPT LOAD.
 func (cl *Client) LoadedScripts(cache *script.Cache) script.View {
 	if cl.Limits == nil {
-		return cache.For(script.Everyone)
+		return cache.For(script.Everyone).Lasting()
 	}
-	return cl.Scripts(cache)
+	return cl.Scripts(cache).Lasting()
 }
 
 // NoDatabase is the error for a database that the client's user may not use.

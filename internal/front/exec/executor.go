@@ -116,7 +116,7 @@ func (x *Executor) Attempt(j *Job, c *partition.Copy) partition.Verdict {
 	start := len(x.Out.Buf)
 	class, plain := x.classify(j)
 	writes := class.Writes()
-	missesScript := j.Tagged && !plain && j.MissesScript(&x.Call)
+	missesScript := j.Tagged && !plain && !j.FindScripts(&x.Call)
 	j.brief = !plain && !x.Op.lengthy && j.mayBeBrief()
 	locked := plain || j.brief
 	t := &x.Worker.Txn
@@ -153,7 +153,7 @@ func (x *Executor) Attempt(j *Job, c *partition.Copy) partition.Verdict {
 		err = j.commit(t, false, x.Out.Buf[start:], &g)
 	case missesScript:
 		t.Abort(false)
-		x.RefuseTag(errNoScript)
+		x.RefuseTag(command.ErrTextNoScript)
 		return partition.Verdict{}
 	case !t.Unchanged(j.Watches):
 		x.Out.NullArray()

@@ -9,6 +9,7 @@ import (
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/pubsub"
+	"example.com/baton/internal/front/script"
 	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/replica/admit"
 	"example.com/baton/internal/replica/partition"
@@ -60,6 +61,8 @@ type Job struct {
 	starts   []int           // see Runner; nil unless they are wanted
 	brief    bool            // its scripts run under the partition's lock
 	dueKeys  [][]byte        // of hashes with more due fields than an earlier run had patience for
+	// found has the scripts that a transaction names, by their hashes.
+	found map[string]*script.Script
 }
 
 // Fail leaves the job nothing to do but give an error.
@@ -85,12 +88,26 @@ func (j *Job) HasScript() bool { return j.scripts() > 0 }
 // AwaitsExpiries reports whether a run of the job has logged the expiry of some fields, and left more for the next.
 func (j *Job) AwaitsExpiries() bool { return len(j.dueKeys) > 0 }
 
-// MissesScript reports whether the job names a script that the node does not have for its user.
-func (j *Job) MissesScript(call *command.Call) bool {
+// FindScripts reports whether the node has, for the job's user, every script that the job names by its hash. A transaction
+// holds on to them, since a flush or a flood on another thread would otherwise leave it half done.
+func (j *Job) FindScripts(call *command.Call) (all bool) {
 	scripts := call.Client.Scripts(call.Server.Scripts())
-	return slices.ContainsFunc(j.Steps, func(st Step) bool {
-		return (st.Spec.Name == "evalsha" || st.Spec.Name == "evalsha_ro") && st.BadKeys == "" && scripts.Find(st.Args[1]) == nil
-	})
+	for _, st := range j.Steps {
+		if !st.Spec.ByHash() || st.BadKeys != "" || j.found[string(st.Args[1])] != nil {
+			continue
+		}
+		s := scripts.Find(st.Args[1])
+		if s == nil {
+			return false
+		}
+		if j.Exec && j.found == nil {
+			j.found = map[string]*script.Script{}
+		}
+		if j.Exec {
+			j.found[string(st.Args[1])] = s
+		}
+	}
+	return true
 }
 
 // clone lets a job outlive its caller's stack. A session's arguments stay put until its operation ends, but a link reads on.
@@ -98,7 +115,7 @@ func (j *Job) clone() *Job {
 	clone := &Job{
 		Steps: slices.Clone(j.Steps), Slot: j.Slot, Exec: j.Exec, Access: j.Access, Tagged: j.Tagged, Numbered: j.Numbered,
 		Unlogged: j.Unlogged, Owed: j.Owed, Stamp: j.Stamp, Mails: j.Mails, Watched: j.Watched, dueKeys: j.dueKeys,
-		Part: j.Part, Declared: j.Declared, MaxReply: j.MaxReply, Watches: slices.Clone(j.Watches),
+		Part: j.Part, Declared: j.Declared, MaxReply: j.MaxReply, Watches: slices.Clone(j.Watches), found: j.found,
 	}
 	if j.Tagged {
 		for i := range clone.Steps {
@@ -203,7 +220,7 @@ func (j *Job) run(call *command.Call, t *partition.Txn, steps int) error {
 
 // runPart gives the part a copy of the job to hold on to, so that other jobs can stay on their callers' stacks.
 func (j *Job) runPart(call *command.Call, t *partition.Txn, steps int) error {
-	held := &Job{Exec: j.Exec, Access: j.Access, Declared: j.Declared}
+	held := &Job{Exec: j.Exec, Access: j.Access, Declared: j.Declared, found: j.found}
 	return j.Part.Run(call, t, steps == command.QuickSteps, func(own []Step) ([]int, error) {
 		held.Steps, held.starts = own, make([]int, 0, len(own))
 		err := held.runSteps(call, t, steps)
@@ -238,7 +255,7 @@ func (j *Job) runSteps(call *command.Call, t *partition.Txn, steps int) error {
 		case st.Tried != nil:
 			call.Out.Raw(st.Tried)
 		case st.Spec.Scope == command.Script:
-			b := command.Budget{Steps: steps, Locked: j.brief, Declared: j.Declared, OutOfMemory: t != nil && t.Full == admit.Memory}
+			b := command.Budget{Steps: steps, Locked: j.brief, Declared: j.Declared, Scripts: j.found, OutOfMemory: t != nil && t.Full == admit.Memory}
 			if t != nil && !b.OutOfMemory {
 				b.OutOfDisk = limitErrors[t.Full]
 			}

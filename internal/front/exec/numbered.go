@@ -10,8 +10,6 @@ import (
 // A numbered write is a job like any other, with two differences. The partition's table is asked first
 // whether it is to run, and its reply is logged with its changes, whatever that reply is.
 
-const errNoScript = "NOSCRIPT No matching script. Please use EVAL."
-
 var errNoRoomForReply = errors.New("OOM command not allowed when the stored replies of numbered writes have filled the node's memory")
 
 var errUndelivered = errors.New(once.Undelivered)

@@ -1,12 +1,14 @@
 package gateway_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/script"
 )
 
 // outage runs f while the gateway is cut off from every node, and lets its links come back.
@@ -48,11 +50,48 @@ func TestATransactionSentBehindAFailedWatchDoesNotRun(t *testing.T) {
 	c.says("EXEC", "N")
 }
 
-func TestAnUnknownScriptInATransactionGetsNoScript(t *testing.T) {
+const (
+	incr           = "return~redis.call('INCR',KEYS[1])"
+	scriptRefused  = "-EXECABORT No matching script, so the transaction will be discarded. Please use EVAL."
+	scriptsAborted = "-NOSCRIPT No matching script, so the transaction was discarded. Please use EVAL."
+)
+
+func hashOf(source string) string { return script.Hash([]byte(strings.ReplaceAll(source, "~", " "))) }
+
+func TestAnUnknownScriptAbortsItsTransaction(t *testing.T) {
 	atEachDoor(t, gateway.Config{}, func(_ *world, dial func() *conn) {
-		unknown := "EVALSHA " + strings.Repeat("0", 40) + " 1 a"
-		dial().says("MULTI", "+OK", "HSET a f 1", "+QUEUED", "HGETALL a", "+QUEUED", unknown, "+QUEUED", "PUBLISH news x", "+QUEUED",
-			"EXEC", `*[:1 *[$"f" $"1"] -NOSCRIPT No matching script. Please use EVAL. :0]`)
+		dial().says("MULTI", "+OK", "HSET a f 1", "+QUEUED", "EVALSHA "+hashOf(incr)+" 1 {a}n", scriptRefused, "PUBLISH news x", "+QUEUED",
+			"EXEC", scriptsAborted, "EXISTS a", ":0")
+	})
+}
+
+func TestAScriptThatIsFlushedBeforeExecAbortsItsTransaction(t *testing.T) {
+	atEachDoor(t, gateway.Config{}, func(_ *world, dial func() *conn) {
+		c := dial().says("SCRIPT LOAD "+incr, "$…", "MULTI", "+OK", "INCR a", "+QUEUED", "EVALSHA "+hashOf(incr)+" 1 a", "+QUEUED")
+		dial().says("SCRIPT FLUSH", "+OK")
+		c.says("EXEC", scriptsAborted, "EXISTS a", ":0")
+	})
+}
+
+func TestATransactionMayNameAScriptThatItBrings(t *testing.T) {
+	atEachDoor(t, gateway.Config{}, func(_ *world, dial func() *conn) {
+		dial().says("MULTI", "+OK", "EVAL "+incr+" 1 a", "+QUEUED", "EVALSHA "+strings.ToUpper(hashOf(incr))+" 1 a", "+QUEUED", "EXEC", "*[:1 :2]")
+	})
+}
+
+func TestAFlushWhileATransactionRunsDoesNotSplitIt(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	w.dialFrom(w.clients, w.active("a").Name()+":7000").says("SCRIPT LOAD "+incr, "$…",
+		"MULTI", "+OK", "INCR a", "+QUEUED", "SCRIPT FLUSH", "+QUEUED", "EVALSHA "+hashOf(incr)+" 1 a", "+QUEUED", "EXEC", "*[:1 +OK :2]")
+}
+
+func TestScriptsThatAreSentOnceDoNotPushOutALoadedOne(t *testing.T) {
+	atEachDoor(t, gateway.Config{}, func(_ *world, dial func() *conn) {
+		c := dial().says("SCRIPT LOAD "+incr, "$…")
+		for i := range 200 {
+			c.says(fmt.Sprint("EVAL_RO return~", i, "--", strings.Repeat("x", 128<<10), " 0"), fmt.Sprint(":", i))
+		}
+		c.says("EVALSHA "+hashOf(incr)+" 1 a", ":1")
 	})
 }
 

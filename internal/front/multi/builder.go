@@ -17,9 +17,10 @@ const maxCommands = 100_000
 type state uint8
 
 const (
-	closed  state = iota // there has been no MULTI
-	open                 // commands are being queued
-	spoiled              // one was refused, so EXEC will be
+	closed     state = iota // there has been no MULTI
+	open                    // commands are being queued
+	spoiled                 // one was refused, so EXEC will be
+	scriptless              // it is spoiled, since it names a script that is not cached
 )
 
 // Builder is one connection's transaction. The zero value has none.
@@ -36,7 +37,7 @@ type Builder[W Watcher] struct {
 func (b *Builder[W]) Open() bool { return b.state != closed }
 
 // Spoiled reports whether EXEC is sure to fail, so that commands need not be kept.
-func (b *Builder[W]) Spoiled() bool { return b.state == spoiled }
+func (b *Builder[W]) Spoiled() bool { return b.state >= spoiled }
 
 // Begun reports whether there has been a WATCH or a MULTI.
 func (b *Builder[W]) Begun() bool { return b.Open() || b.Watching() }
@@ -94,10 +95,25 @@ func (b *Builder[W]) Add(slot int) {
 
 // Spoil has an open transaction fail at its EXEC.
 func (b *Builder[W]) Spoil() {
-	if b.Open() {
+	if b.state == open {
 		b.state = spoiled
 	}
 }
+
+// MissScript spoils an open transaction that names a script which is not cached. Redis runs the rest, but here each
+// gateway and node has a cache of its own, so that would split transactions with nobody at fault.
+//
+// The error is for the command as it is queued. It must not say NOSCRIPT: ioredis would then run the script by itself,
+// and phpredis would go on to EXEC, whose error it cannot read. EXEC gets that code, for clients that load the script at it.
+func (b *Builder[W]) MissScript() (why string) {
+	if b.state == open {
+		b.state = scriptless
+	}
+	return "EXECABORT No matching script, so the transaction will be discarded. Please use EVAL."
+}
+
+// ErrNoScript is EXEC's error for such a transaction.
+const ErrNoScript = "NOSCRIPT No matching script, so the transaction was discarded. Please use EVAL."
 
 // Refuse is given any request that gets an error before it can run or be queued, and returns the error to answer. It
 // spoils an open transaction. If the request is a WATCH, blank stands for it. If it is an EXEC, the caller must end the
@@ -120,6 +136,8 @@ const ErrNoMulti = "ERR EXEC without MULTI"
 // Exec says whether the open transaction may run, on a connection that is in that database now.
 func (b *Builder[W]) Exec(database int) (why string) {
 	switch {
+	case b.state == scriptless:
+		return ErrNoScript
 	case b.Spoiled():
 		return command.ErrTextExecAbort
 	case len(b.slots) > 1, b.Slot() >= 0 && partmap.DatabaseOfSlot(b.Slot()) != database:

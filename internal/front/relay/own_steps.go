@@ -18,7 +18,7 @@ var placeholder = [][]byte{[]byte("PING")}
 func Stays(st exec.Step) bool { return st.Spec.Scope == command.Local && st.Spec.NoScript }
 
 // withoutOwnSteps returns the job to forward, and the steps that stay, by their places.
-func (r *Relay) withoutOwnSteps(j *exec.Job) (_ *exec.Job, own map[int]exec.Step) {
+func withoutOwnSteps(j *exec.Job) (_ *exec.Job, own map[int]exec.Step) {
 	for i, st := range j.Steps {
 		if !Stays(st) {
 			continue
@@ -28,9 +28,6 @@ func (r *Relay) withoutOwnSteps(j *exec.Job) (_ *exec.Job, own map[int]exec.Step
 		}
 		ping, _ := command.Lookup(placeholder)
 		own[i], j.Steps[i] = st, exec.Step{Spec: ping, Args: placeholder}
-		if st.Spec.Name == "script|load" { // a later step may need it, and the forwarder compiles on a thread
-			r.Write(st.Args...)
-		}
 	}
 	return j, own
 }

@@ -60,7 +60,7 @@ func (r *Relay) Serves(client *command.Client) bool {
 // Send adds a job, whose reply is then owed. If pop is set, it has what is left at now of that one's time.
 func (r *Relay) Send(j *exec.Job, f Request, pop *exec.BlockedPop, now host.Instant) {
 	f.Blocks, f.HandsOver = pop != nil, !j.Exec && j.Steps[0].Spec.HandsOver
-	j, f.own = r.withoutOwnSteps(j)
+	j, f.own = withoutOwnSteps(j)
 	if pop != nil && pop.Until != host.Never {
 		r.Write(j.Steps[0].Spec.WithTimeout(j.Steps[0].Args, pop.Until.Sub(now))...)
 	} else {

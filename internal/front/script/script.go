@@ -25,6 +25,8 @@ type Script struct {
 	SHA1   string
 	Source []byte
 	Owner  Owner
+	// Lasting says that it came by SCRIPT LOAD, and not by EVAL.
+	Lasting bool
 	// What a first line such as "#!lua flags=no-writes" says. Without one, none is set.
 	NoWrites, DeclaresWrites, AllowOOM bool
 	// MayPublish is false only if no run of it can publish a message.

@@ -244,6 +244,23 @@ func TestCacheKeepsWhatIsUsed(t *testing.T) {
 	}
 }
 
+func TestEvalNeverPushesOutALoadedScript(t *testing.T) {
+	c := new(Cache).For("limited")
+	source := func(i int) []byte { return fmt.Appendf(nil, "return %d", i) }
+	_, _ = c.Load(source(0)) // which SCRIPT LOAD then makes last
+	for i := range maxCachedScripts {
+		_, _ = c.Lasting().Load(source(i))
+	}
+	for i := range 2 * maxCachedScripts {
+		_, _ = c.Load(source(-1 - i))
+	}
+	for i := range maxCachedScripts {
+		if c.FindSource(source(i)) == nil {
+			t.Fatalf("script %d was dropped", i)
+		}
+	}
+}
+
 func TestAFloodDropsOnlyItsOwnersScripts(t *testing.T) {
 	for padding, count := range map[int]int{0: 2 * maxCachedScripts, MaxSourceBytes / 2: 4 * maxCachedSourceBytes / MaxSourceBytes} {
 		var c Cache

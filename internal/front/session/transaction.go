@@ -1,10 +1,14 @@
 package session
 
 import (
+	"slices"
+	"strings"
+
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/multi"
 	"example.com/baton/internal/front/relay"
+	"example.com/baton/internal/front/script"
 	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
@@ -17,6 +21,8 @@ type transaction struct {
 	multi.Builder[*watch]
 	steps []exec.Step
 	bytes int // of the steps
+	// sources has the scripts that the steps bring, by their hashes. They are not cached until EXEC.
+	sources map[string][]byte
 	// running are the watches of an EXEC that has gone to another thread. It may be undone there, and run again.
 	running []*watch
 }
@@ -41,7 +47,7 @@ func (t *transaction) endRunning() {
 
 func (t *transaction) reset() {
 	t.Reset()
-	t.steps, t.bytes = nil, 0
+	t.steps, t.bytes, t.sources = nil, 0, nil
 }
 
 // watch is one WATCH command. Its keys are watched here, or else by the forwarder at the end of a relay.
@@ -78,7 +84,18 @@ func (s *session) reject(args [][]byte, why string) {
 }
 
 func (s *session) enqueue(st exec.Step, slot int) (done bool) {
-	t, size := &s.multi, 64+exec.ArgBytes(st.Args)
+	t := &s.multi
+	if st.Spec.ByHash() && !t.Spoiled() && s.Client.Scripts(s.srv.Scripts()).Find(st.Args[1]) == nil {
+		source, brought := t.sources[strings.ToLower(string(st.Args[1]))]
+		if !brought {
+			s.reject(st.Args, t.MissScript())
+			return true
+		}
+		st.Args = slices.Clone(st.Args)
+		command.SpellOut(st.Args, source)
+		st.Spec, _ = command.Lookup(st.Args)
+	}
+	size := 64 + exec.ArgBytes(st.Args)
 	if why := s.checkQueued(st, size); why != "" {
 		s.reject(st.Args, why)
 		return true
@@ -98,9 +115,20 @@ func (s *session) enqueue(st exec.Step, slot int) (done bool) {
 	if !t.Spoiled() {
 		st.Args = exec.OwnArgs(st.Args)
 		t.steps, t.bytes = append(t.steps, st), t.bytes+size
+		t.noteSource(st.Spec.Source(st.Args))
 	}
 	s.Out.Simple("QUEUED")
 	return true
+}
+
+func (t *transaction) noteSource(source []byte) {
+	if source == nil || len(source) > script.MaxSourceBytes {
+		return
+	}
+	if t.sources == nil {
+		t.sources = map[string][]byte{}
+	}
+	t.sources[script.Hash(source)] = source
 }
 
 func (s *session) checkQueued(st exec.Step, size int) (why string) {
@@ -187,6 +215,9 @@ func (s *session) runTransaction() (done bool) {
 		broken = broken || w.Ended || w.relay != nil && (w.relay != s.relay || !s.relay.Serves(s.Client))
 	}
 	switch {
+	case !j.FindScripts(&s.Call):
+		s.FailJob(multi.ErrNoScript)
+		return true
 	case broken || forwarded && len(j.Watches) > 0: // the second means that there has been a role change
 		s.Out.NullArray()
 		return true
