@@ -82,7 +82,7 @@ func TestFreedMemoryServesOtherSizesAndGoesBack(t *testing.T) {
 	for more := true; more; {
 		more = a.Trim()
 	}
-	if limit := int64(maxDirtyPages+2*headerPages) * pageBytes; a.Resident() > limit {
+	if limit := int64(maxDirtyPages+2*headerPages()) * pageBytes; a.Resident() > limit {
 		t.Errorf("%d bytes are resident in an empty arena, want at most %d", a.Resident(), limit)
 	}
 }

@@ -6,11 +6,9 @@ import (
 )
 
 const (
-	pageBytes  = 16 << 10 // a whole number of system pages on Apple silicon too
+	pageBytes  = 16 << 10
 	chunkBytes = 64 << 20
 	chunkPages = chunkBytes / pageBytes
-
-	headerPages = (int(unsafe.Sizeof(chunk{})) + pageBytes - 1) / pageBytes
 )
 
 // chunk is the header of one mapping, which is aligned to its size so that a
@@ -49,7 +47,13 @@ type span struct {
 	freed      Addr          // a list through the first word of each freed block
 }
 
-func pagesFor(n int) int { return (n + pageBytes - 1) / pageBytes }
+// pagesFor returns the length of a span that holds n bytes, which is a whole number of the system's pages.
+func pagesFor(n int) int {
+	unit := max(pageBytes, systemPageBytes) // a power of two
+	return (n + unit - 1) &^ (unit - 1) / pageBytes
+}
+
+func headerPages() int { return pagesFor(int(unsafe.Sizeof(chunk{}))) }
 
 func chunkOf(a Addr) *chunk { return (*chunk)((a &^ (chunkBytes - 1)).Pointer()) }
 
