@@ -64,12 +64,8 @@ var lostBytes = []unix.Errno{unix.EBADMSG}
 
 func spaceUnit(s *unix.Statfs_t) uint64 { return uint64(s.Bsize) }
 
-func allocate(fd int, size int64) error {
-	var stat unix.Stat_t
-	if err := unix.Fstat(fd, &stat); err != nil || stat.Size >= size {
-		return err
-	}
-	more := unix.Fstore_t{Flags: unix.F_ALLOCATEALL, Posmode: unix.F_PEOFPOSMODE, Length: size - stat.Size}
+func allocate(fd int, end, size int64) error {
+	more := unix.Fstore_t{Flags: unix.F_ALLOCATEALL, Posmode: unix.F_PEOFPOSMODE, Length: size - end}
 	if err := unix.FcntlFstore(uintptr(fd), unix.F_PREALLOCATE, &more); err != nil {
 		return err
 	}
