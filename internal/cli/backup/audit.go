@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"example.com/baton/internal/cli/client"
@@ -18,7 +16,7 @@ import (
 )
 
 // An audit looks now and then for all that the newest mark needs. A bucket's rule on age, say, may have deleted an older
-// object, or a disk may have damaged it, and no later mark of that set could then be restored.
+// object or made it cold, or a disk may have damaged it, and no later mark of that set could then be restored.
 type audit struct {
 	store  objects.Store
 	known  map[markName]needs // so that a round need not read every mark
@@ -53,16 +51,22 @@ func (u *audit) checkNewest(ctx context.Context) error {
 	if err != nil || name.Number == 0 {
 		return err
 	}
-	l, err := readLink(ctx, u.store, name)
-	if err != nil {
-		return err
+	// Stores refuse an object in many ways: it is in cold storage, its key is disabled, its sectors are bad. Whatever the
+	// error, the object is as good as lost if it fails twice while the newest mark can be read before, between and after.
+	var cause error
+	for failures := 0; ; failures++ {
+		l, err := readLink(ctx, u.store, name)
+		if err != nil {
+			return err
+		}
+		if failures == 2 || isLost(cause) {
+			u.loss.Store(&lostSet{l.Snapshots, cause})
+			return nil
+		}
+		if cause = u.check(ctx, l); cause == nil {
+			return nil
+		}
 	}
-	// The store has just answered, so what a folder cannot read is the object.
-	if err = u.check(ctx, l); !isLost(err) && !errors.Is(err, syscall.EIO) && !errors.Is(err, syscall.EACCES) {
-		return err
-	}
-	u.loss.Store(&lostSet{l.Snapshots, err})
-	return nil
 }
 
 func (u *audit) check(ctx context.Context, last *link) error {
@@ -131,10 +135,10 @@ func (u *audit) checkSomeDigests(ctx context.Context, all []bundle) error {
 	for left, bytes := len(all), int64(0); left > 0 && bytes < share; left-- {
 		u.next %= len(all)
 		b := all[u.next]
-		u.next, bytes = u.next+1, bytes+b.auditWeight()
 		if err := b.checkDigest(ctx, u.store); err != nil {
-			return err
+			return err // and the next round begins with this one
 		}
+		u.next, bytes = u.next+1, bytes+b.auditWeight()
 	}
 	return nil
 }
