@@ -3,7 +3,10 @@
 package known
 
 import (
+	"crypto/rand"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 )
 
@@ -14,5 +17,12 @@ func Issue(t testing.TB, shows bool, format string, args ...any) {
 	if shows {
 		outcome = "xfail"
 	}
-	t.Logf("%s %s: %s", outcome, t.Name(), fmt.Sprintf(format, args...))
+	line := fmt.Sprintf("%s %s: %s\n", outcome, t.Name(), fmt.Sprintf(format, args...))
+	t.Log(line)
+	// scripts/test names a folder, so that scripts/known-issues need not run these tests again.
+	if folder := os.Getenv("BATON_TEST_OUTCOMES"); folder != "" {
+		if err := os.WriteFile(filepath.Join(folder, rand.Text()), []byte(line), 0o600); err != nil {
+			t.Error(err)
+		}
+	}
 }

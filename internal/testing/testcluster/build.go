@@ -21,7 +21,12 @@ var builds sync.Map // a buildKey → the func that builds it once
 // Build builds ./cmd/baton into the module's bin folder, once in each process, and returns its path.
 // The file is named after its contents, so a process that builds other source does not replace it,
 // and a restarted node is the program that it was.
+//
+// scripts/test runs hundreds of processes, so it builds the plain program once, and names it in BATON_TEST_PROGRAM.
 func Build(race bool, tags string) (string, error) {
+	if built := os.Getenv("BATON_TEST_PROGRAM"); built != "" && !race && tags == "" {
+		return built, nil
+	}
 	once, _ := builds.LoadOrStore(buildKey{race, tags}, sync.OnceValues(func() (string, error) { return build(race, tags) }))
 	return once.(func() (string, error))()
 }
