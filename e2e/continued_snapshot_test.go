@@ -1,10 +1,12 @@
 package e2e_test
 
 import (
+	"fmt"
 	"testing"
 
 	"example.com/baton/changes"
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/testing/testcluster"
 	"example.com/baton/internal/testing/testcluster/wire"
 )
@@ -16,7 +18,7 @@ func TestAConsumersSnapshotGoesOnWhenAReplicaIsLost(t *testing.T) {
 		status, err := d.Status(d.ctx)
 		d.must(err)
 		before := status.Partitions[0]
-		wire.Dial(t, d.Named(before.Active).Addr, 2).Call("BATON", "BACKUP", "0", "START", "4") // which takes a snapshot
+		wire.Dial(t, d.Named(before.Active).Addr, 2).Call("BATON", "BACKUP", "0", "START", fmt.Sprint(blockfile.Version)) // which takes a snapshot
 		m := d.follow(changes.Config{From: changes.Snapshot, UntilNow: true, Name: name})
 		m.until(func() bool { return len(m.keys[0]) > 0 })
 		d.Named(before.Replicas[0]).Kill()

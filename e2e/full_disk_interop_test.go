@@ -16,6 +16,7 @@ import (
 	"example.com/baton/changes"
 	"example.com/baton/internal/cli/backup"
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/testing/testcluster"
 	"example.com/baton/internal/testing/testcluster/wire"
 )
@@ -114,7 +115,7 @@ func TestSlowReadersOfOldSnapshotsDoNotFillTheDisk(t *testing.T) {
 	d.set("k", 2000, 2000, 20_000)
 	backup := wire.Dial(t, d.Node(0).Addr, 2)
 	for range 8 {
-		backup.Call("BATON", "BACKUP", "0", "START", "4") // which replaces the snapshot
+		backup.Call("BATON", "BACKUP", "0", "START", fmt.Sprint(blockfile.Version)) // which replaces the snapshot
 		reader := wire.Dial(t, d.Node(0).Addr, 2)
 		reader.Call("CHANGES.OPEN", "0", "SNAPSHOT")
 		for !strings.Contains(fmt.Sprint(reader.Call("CHANGES.READ", "BYTES", "1", "BLOCK", "500")), "snapshot-begin") {

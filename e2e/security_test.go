@@ -25,6 +25,7 @@ import (
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/auth/authtest"
+	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/testing/testcluster"
 )
 
@@ -174,7 +175,7 @@ func (c *securedCluster) testRights(t *testing.T) {
 	for right, commands := range map[string][][]any{
 		"data":    {{"SET", "k", "v"}, {"GET", "k"}, {"EVAL", "return redis.call('get', KEYS[1])", 1, "k"}, {"KEYS", "*"}},
 		"streams": {{"CHANGES.INFO"}, {"CHANGES.OPEN", 0, "START"}, {"CHANGES.CLAIM", 0, "name"}},
-		"admin":   {{"BATON", "ADMIN", `{"op":"rebalance"}`}, {"BATON", "BACKUP", 0, "START", 4}},
+		"admin":   {{"BATON", "ADMIN", `{"op":"rebalance"}`}, {"BATON", "BACKUP", 0, "START", blockfile.Version}},
 	} {
 		for _, user := range []string{"data", "streams", "admin"} {
 			app := c.as(t, user, secretMark+user)

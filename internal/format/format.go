@@ -9,30 +9,38 @@
 // since the level is raised only after every node has given up its way back.
 package format
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+)
 
 // Level is a version of the files and protocols together. A field that holds one is left out at Level3, which
 // predates such fields.
 type Level uint8
 
-// The levels at which a cluster can run. Files of formats 1 and 2 are opened at Level3.
+// The levels.
 const (
+	// Level3 is only found in stored data. Files of formats 1 and 2 count as of it.
 	Level3 Level = 3
 	Level4 Level = 4
 	Level5 Level = 5 // not released yet, so it takes every new format
 
-	Oldest = Level3
+	Oldest = Level4 // the first at which this release runs
 	Latest = Level5 // that of a new cluster
 )
 
-// OrOldest returns the level that a field stands for, even if it was left out.
-func (l Level) OrOldest() Level { return max(l, Oldest) }
+// Stated returns the level that a field stands for, even if it was left out.
+func (l Level) Stated() Level { return max(l, Level3) }
+
+// ErrRetired refuses a cluster that runs at Level3.
+var ErrRetired = errors.New("the cluster runs at format level 3, and this release needs 4: " +
+	"finish the upgrade to v0.4.1 with that release, or stop all nodes and then start them with this one")
 
 // Require returns an error for a user if a cluster at this level is too low for a feature.
 func (l Level) Require(needed Level, feature string) error {
-	if l.OrOldest() >= needed {
+	if l.Stated() >= needed {
 		return nil
 	}
 	return fmt.Errorf("%s needs format level %d, and the cluster is at %d: run baton upgrade --finish",
-		feature, needed, l.OrOldest())
+		feature, needed, l.Stated())
 }

@@ -195,7 +195,7 @@ func (f *folder) saveIdentity(id *identity) error {
 }
 
 // Level implements peer.Folder.
-func (f *folder) Level() format.Level { return format.Level(f.level.Load()).OrOldest() }
+func (f *folder) Level() format.Level { return format.Level(f.level.Load()).Stated() }
 
 // Stamp implements peer.Folder. A folder that has no identity yet gets the stamp with it.
 func (f *folder) Stamp(level format.Level) error {

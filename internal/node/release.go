@@ -37,7 +37,7 @@ func (m *member) findPrograms(censuses []*agent.Census) {
 	for _, direct := range m.agent.Call(m.Self(), q).Censuses {
 		if c := unnamed[direct.Node]; c != nil {
 			c.Program = cmp.Or(direct.Program, &admin.Program{Version: admin.ReleaseBeforeLevels, MaxLevel: format.Level3})
-			c.FolderLevel, c.Gateways, c.SharedDigest = direct.FolderLevel.OrOldest(), direct.Gateways, direct.SharedDigest
+			c.FolderLevel, c.Gateways, c.SharedDigest = direct.FolderLevel.Stated(), direct.Gateways, direct.SharedDigest
 		}
 	}
 }

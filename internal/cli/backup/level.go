@@ -18,7 +18,7 @@ func (m *Manifest) noteLevel(ctx context.Context, source *client.Client) error {
 		if status == nil || status.Cluster != m.Cluster {
 			return false
 		}
-		m.Level = status.Level.OrOldest()
+		m.Level = status.Level.Stated()
 		if u := status.Upgrade; u != nil && u.Finishing {
 			m.Level = u.To
 		}
@@ -34,7 +34,7 @@ func (m *Manifest) noteLevel(ctx context.Context, source *client.Client) error {
 func (m *Manifest) levelOn(nodes []admin.Node) (format.Level, error) {
 	level := format.Latest
 	for _, n := range nodes {
-		level = min(level, n.MaxLevel.OrOldest())
+		level = min(level, n.MaxLevel.Stated())
 		if level < m.Level {
 			return 0, fmt.Errorf("the backup has format level %d, and the release on %s knows only %d: upgrade that node", m.Level, n.Addr, level)
 		}

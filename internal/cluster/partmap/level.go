@@ -2,7 +2,7 @@ package partmap
 
 import "example.com/baton/internal/format"
 
-// Raise says when the cluster reached its format level. Nil stands for format.Oldest.
+// Raise says when the cluster reached its format level. Nil stands for format.Level3.
 type Raise struct {
 	Level format.Level
 	Index uint64 // of the first map that had it; 0 if the cluster began at this level
@@ -12,7 +12,7 @@ type Raise struct {
 func (r *Raise) LevelAt(index uint64) format.Level {
 	switch {
 	case r == nil:
-		return format.Oldest
+		return format.Level3
 	case index < r.Index:
 		return r.Level - 1
 	}
@@ -22,14 +22,14 @@ func (r *Raise) LevelAt(index uint64) format.Level {
 // Level returns the cluster's format level. A nil map has the oldest.
 func (m *Map) Level() format.Level {
 	if m == nil || m.Raised == nil {
-		return format.Oldest
+		return format.Level3
 	}
 	return m.Raised.Level
 }
 
 // BeginAt sets the format level of a new cluster's first map.
 func (m *Map) BeginAt(level format.Level) {
-	if level > format.Oldest {
+	if level > format.Level3 {
 		m.Raised = &Raise{Level: level}
 	}
 }

@@ -238,7 +238,7 @@ func (e *Endpoint) introduce(c *Conn, addr string, mine hello) error {
 	if err := e.levels().meet(answer.levels); err != nil {
 		return fmt.Errorf("%w: %w", ErrRefused, err)
 	}
-	c.Remote, c.Floor, c.trust = answer.From, answer.Floor.OrOldest(), trust{e, shared, answer.levels}
+	c.Remote, c.Floor, c.trust = answer.From, answer.Floor.Stated(), trust{e, shared, answer.levels}
 	return e.keepUp(answer.levels, mine.Purpose)
 }
 
@@ -272,7 +272,7 @@ func (e *Endpoint) Accept(raw host.Conn, admitted func()) (c *Conn, purpose Purp
 			return err
 		}
 		admitted()
-		c.Remote, c.Floor, c.trust = theirs.From, offered.Floor.OrOldest(), trust{e, shared, offered.levels}
+		c.Remote, c.Floor, c.trust = theirs.From, offered.Floor.Stated(), trust{e, shared, offered.levels}
 		twin := purpose == Control && e.callers.returns(theirs.From.Member)
 		macs := sign(shared, c.transcript("listener", theirs, mine, e.Identity)...)
 		return c.SendValue(proof{MACs: macs, From: e.Identity, Twin: twin, levels: e.levels()})

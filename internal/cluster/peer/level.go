@@ -22,7 +22,7 @@ type levels struct {
 // Floor returns the level of the node's folder.
 func (e *Endpoint) Floor() format.Level {
 	if e.Folder == nil {
-		return format.Oldest
+		return format.Level3
 	}
 	return e.Folder.Level()
 }
@@ -31,7 +31,7 @@ func (e *Endpoint) levels() levels { return levels{Floor: e.Floor(), Ceiling: fo
 
 // meet returns an error unless two nodes have a level in common. Both of them log it.
 func (l levels) meet(other levels) error {
-	floor, ceiling := max(l.Floor, other.Floor), min(l.Ceiling.OrOldest(), other.Ceiling.OrOldest())
+	floor, ceiling := max(l.Floor, other.Floor), min(l.Ceiling.Stated(), other.Ceiling.Stated())
 	if floor > ceiling {
 		return fmt.Errorf("the cluster is at format level %d, so a node whose release stops at level %d must be upgraded",
 			floor, ceiling)
@@ -49,4 +49,4 @@ func (e *Endpoint) keepUp(peer levels, purpose Purpose) error {
 }
 
 // Ceiling returns the latest level at which the node that was last at the other end can run.
-func (l *Link) Ceiling() format.Level { return l.trust.levels.Ceiling.OrOldest() }
+func (l *Link) Ceiling() format.Level { return l.trust.levels.Ceiling.Stated() }

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/command"
 )
 
@@ -90,11 +91,12 @@ func TestCluster(t *testing.T) {
 		cluster info => $"cluster_state:ok\r\ncluster_slots_assigned:16384\r\ncluster_slots_ok:8192\r\n…`)
 	n.place(1, 2, 2, 1)
 	n.m.Entries[2].Index = 7
+	n.m.BeginAt(format.Level4)
 	n.expect(`
-		cluster actives 0 => *[$"version" :7 $"partitions" :4 $"actives" *[*[$"127.0.0.1:7001" :0 :3] *[$"127.0.0.1:7002" :1 :2]] $"cluster" $"000000000000000c" $"history" $"0000000000000000"]
-		cluster actives 5 => *[$"version" :7 $"partitions" :4 $"actives" *[*[$"127.0.0.1:7002" :2]] $"cluster" $"000000000000000c" $"history" $"0000000000000000"]
-		cluster actives 7 => *[$"version" :7 $"partitions" :4 $"actives" *[] $"cluster" $"000000000000000c" $"history" $"0000000000000000"]
-		cluster actives 9 => *[$"version" :7 $"partitions" :4 $"actives" *[] $"cluster" $"000000000000000c" $"history" $"0000000000000000"]
+		cluster actives 0 => *[$"version" :7 $"partitions" :4 $"actives" *[*[$"127.0.0.1:7001" :0 :3] *[$"127.0.0.1:7002" :1 :2]] $"cluster" $"000000000000000c" $"history" $"0000000000000000" $"level" :4]
+		cluster actives 5 => *[$"version" :7 $"partitions" :4 $"actives" *[*[$"127.0.0.1:7002" :2]] $"cluster" $"000000000000000c" $"history" $"0000000000000000" $"level" :4]
+		cluster actives 7 => *[$"version" :7 $"partitions" :4 $"actives" *[] $"cluster" $"000000000000000c" $"history" $"0000000000000000" $"level" :4]
+		cluster actives 9 => *[$"version" :7 $"partitions" :4 $"actives" *[] $"cluster" $"000000000000000c" $"history" $"0000000000000000" $"level" :4]
 		cluster actives -1 => -ERR value is not an integer…`)
 	n.m = nil
 	n.expect(`

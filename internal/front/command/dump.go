@@ -73,11 +73,6 @@ func (c *Call) readPayload(payload []byte) (d dumped, errText string) {
 		return d, errChecksum
 	}
 	lapsed, tooLarge := false, false
-	if v.Type() == record.Timeline {
-		if errText = c.LacksTimelines(); errText != "" {
-			return d, errText
-		}
-	}
 	if d.typ = v.Type(); d.typ > record.String {
 		d.value = make([]byte, 0, len(payload))
 	}

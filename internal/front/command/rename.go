@@ -1,7 +1,6 @@
 package command
 
 import (
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/store"
 )
@@ -33,16 +32,9 @@ func renameNX(c *Call) {
 func (c *Call) move() bool {
 	from, to := c.Args[1], c.Args[2]
 	c.Lifetimes.carry(c.Tx, from, to)
-	if c.overflows(store.Value.AboutBytes) || c.overflows(store.Value.EncodedBytes) { // the second may walk the value
-		err := c.Server.Map().Level().Require(format.Level4, "renaming so large a key")
-		switch {
-		case c.crosses():
-		case err == nil:
-			c.Tx.RenameByName(from, to)
-			return true
-		case c.Tx.Get(from).EncodedBytes() >= record.MaxBytes:
-			return c.fail(ErrTextTooLarge + "; " + err.Error())
-		}
+	if !c.crosses() && (c.overflows(store.Value.AboutBytes) || c.overflows(store.Value.EncodedBytes)) { // the last may walk the value
+		c.Tx.RenameByName(from, to)
+		return true
 	}
 	return c.copyable(c.Tx.Get(from)) && c.Tx.Rename(from, to)
 }
@@ -57,7 +49,7 @@ func (c *Call) crosses() bool { return c.Tx.IsGuest(c.Args[1]) || c.Tx.IsGuest(c
 // byRename is the whole key, unless only its name will be logged.
 func byRename(c *Call) int {
 	v := c.Tx.Get(c.Args[1])
-	if v.Type() != record.String && c.overflows(store.Value.AboutBytes) && !c.crosses() && c.Server.Map().Level() >= format.Level4 {
+	if v.Type() != record.String && c.overflows(store.Value.AboutBytes) && !c.crosses() {
 		return 0
 	}
 	return partSize(v, v.Len())

@@ -5,18 +5,14 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/command"
 )
 
-func TestALargeRenameLogsOnlyNamesFromLevel4(t *testing.T) {
+func TestALargeRenameLogsOnlyNames(t *testing.T) {
 	n := newNode(t)
 	for i := range 33 {
 		n.do("rpush", "{k}a", fmt.Sprint(i, strings.Repeat("x", 1<<20)))
 	}
-	n.m.Raised = nil
-	n.expect(`rename {k}a {k}b => -` + command.ErrTextTooLarge + `; renaming so large a key needs format level 4…`)
-	n.m.BeginAt(format.Latest)
 	n.expect(`
 		rename {k}a {k}a => +OK
 		set {k}b taken => +OK

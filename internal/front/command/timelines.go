@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math"
 
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/timeline"
@@ -18,7 +17,7 @@ func timelineCommands() group {
 		reading  = " [COUNT count] [BLOCK milliseconds]"
 		sources  = " STREAMS key [key ...] id [id ...]"
 	)
-	g := group{"stream", "Redis streams", []*Spec{
+	return group{"stream", "Redis streams", []*Spec{
 		removes("XACK key group id [id ...]", -4, xack, "Acknowledges a group's pending entries.").sized(byIDs),
 		grows("XADD key [NOMKSTREAM] ["+trimming+"] * | id field value [field value ...]", -5, xadd, "Adds an entry, and returns its id."),
 		trims("XAUTOCLAIM key group consumer min-idle-time start [COUNT count] [JUSTID]", -6, xautoClaim, "Takes over the next few pending entries that are idle.").sized(byAutoClaim),
@@ -45,26 +44,6 @@ func timelineCommands() group {
 		trims("XSETID key id [ENTRIESADDED count] [MAXDELETEDID id]", -3, xsetID, "Sets the last id."),
 		removes("XTRIM key "+trimming, -4, xtrim, "Removes the oldest entries."),
 	}}
-	for _, top := range g.specs {
-		for _, s := range top.family() {
-			if run := s.Run; s.Scope == Keyed {
-				s.Run = func(c *Call) {
-					if c.check(c.LacksTimelines()) {
-						run(c)
-					}
-				}
-			}
-		}
-	}
-	return g
-}
-
-// LacksTimelines returns the error for a cluster that cannot hold any yet. Only a node can tell.
-func (c *Call) LacksTimelines() (errText string) {
-	if err := c.Server.Map().Level().Require(format.Level4, "a Redis stream"); err != nil {
-		return "ERR " + err.Error()
-	}
-	return ""
 }
 
 const (

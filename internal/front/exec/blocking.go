@@ -3,7 +3,6 @@ package exec
 import (
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
-	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/store"
 )
 
@@ -21,9 +20,6 @@ type BlockedPop struct {
 // that says that its time is up, or given a verdict of Wait.
 func (x *Executor) awaitElement(t *partition.Txn) (v partition.Verdict, runs bool) {
 	p := x.Op.Pop
-	if p.Type == record.Timeline && x.Call.LacksTimelines() != "" { // as the command will say
-		return v, true
-	}
 	prospect, late := t.Await(&p.Waiter), x.Request.Now >= p.Until
 	until := p.Until
 	if prospect == partition.ItsTurn && x.Request.Now < p.NotBefore {

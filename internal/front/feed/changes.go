@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/replica/partition"
@@ -52,16 +51,12 @@ func (s *Streams) changesInfo([][]byte) bool {
 	if m == nil {
 		return s.conn.AwaitMap()
 	}
-	if m.Level() >= format.Level4 {
-		s.x.Out.Map(5)
-		defer s.number("token", partition.TokenAt(s.x.Request.NowMs)) // last, so that the other fields keep their places
-	} else {
-		s.x.Out.Map(4)
-	}
+	s.x.Out.Map(5)
 	s.text("history", m.History.String())
 	s.number("partitions", uint64(m.Partitions))
 	s.text("cluster", m.Cluster.String())
 	s.number("members", membersPartition(m))
+	s.number("token", partition.TokenAt(s.x.Request.NowMs))
 	return true
 }
 

@@ -10,6 +10,7 @@ import (
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/testing/simhost"
 )
 
@@ -45,7 +46,7 @@ func (w *world) atActive(first []string, rest func(reply string, ask func(...str
 func (w *world) backUp() (b backup) {
 	b.history = w.settle().History
 	for p := range b.blocks {
-		w.atActive([]string{"BATON", "BACKUP", fmt.Sprint(p), "START", "4"}, func(block string, ask func(...string) string) {
+		w.atActive([]string{"BATON", "BACKUP", fmt.Sprint(p), "START", fmt.Sprint(blockfile.Version)}, func(block string, ask func(...string) string) {
 			for ; block != ""; block = ask("BATON", "BACKUP", fmt.Sprint(p), "NEXT") {
 				b.blocks[p] = append(b.blocks[p], block)
 			}

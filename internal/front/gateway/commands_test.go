@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/command/commandtest"
 	"example.com/baton/internal/front/gateway"
 )
@@ -125,19 +124,6 @@ func TestSweepsCoverTheClusterThroughAFailover(t *testing.T) {
 		t.Errorf("SCAN found %d", len(found))
 	}
 	c.says("DBSIZE", ":500", "FLUSHALL NOW", "-ERR syntax error", "FLUSHALL", "+OK", "SET k v", "+OK", "DBSIZE", ":1")
-}
-
-func TestAtLevel3TransactionsStayInOneSlot(t *testing.T) {
-	t.Parallel()
-	w := newWorldAt(t, gateway.Config{}, format.Oldest)
-	c := w.dial()
-	c.says("MULTI", "+OK", "INCR a", "+QUEUED", "PING", "+QUEUED", "GET {a}b", "+QUEUED", "EXEC", "*[:1 +PONG _]",
-		"MULTI", "+OK", "EXEC", "*[]", "EXEC", "-ERR EXEC without MULTI",
-		"MULTI", "+OK", "INCR a", "+QUEUED", "DISCARD", "+OK")
-	for _, refused := range [][2]string{{"INCR b", "-CROSSSLOT…"}, {"MGET a b", "-CROSSSLOT…"}, {"KEYS *", "-NOMULTI…"}, {"NOSUCH", "-ERR unknown…"}} {
-		c.says("MULTI", "+OK", "INCR a", "+QUEUED", refused[0], refused[1], "EXEC", "-EXECABORT…", "MGET a b", `*[$"1" _]`)
-	}
-	c.says("WATCH b", "+OK", "MULTI", "+OK", "INCR a", "-CROSSSLOT…", "EXEC", "-EXECABORT…")
 }
 
 func TestAWatchFailsIfItsKeyOrItsLinkChanges(t *testing.T) {

@@ -7,11 +7,10 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/storage/record"
 )
 
-// From format level 4, a gateway counts the cluster's keys itself, so that it needs no controller for that. In rounds,
+// A gateway counts the cluster's keys itself, so that it needs no controller for that. In rounds,
 // it asks the actives for each partition's count, and enters those in its ledger.
 
 // Rounds are a second apart, or as far apart as lets a gateway ask 20 nodes a second, up to a limit.
@@ -37,7 +36,7 @@ type Count struct {
 
 // askForCounts starts a round, if one is due.
 func (a *account) askForCounts() {
-	if a.level < format.Level4 {
+	if a.queues == nil {
 		return
 	}
 	pause := min(time.Duration(len(a.links))*roundTimePerNode, longestRoundTime)

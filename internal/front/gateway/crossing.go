@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
@@ -19,7 +18,6 @@ import (
 // UNKNOWN may still run, so for this purpose it counts as unanswered until its partition has said what became of it.
 
 const (
-	errCrossingLevel = "CROSSSLOT Keys in request don't hash to the same slot, which needs format level 4: finish the upgrade"
 	// maxCandidates is how many of a crossing's slots may become its home.
 	maxCandidates = 2 * once.MaxPartitions
 )
@@ -59,17 +57,9 @@ type crossing struct {
 
 func (x *crossing) over() bool { return !x.inDoubt && (x.request == nil || x.request.done) }
 
-// mayCross reports whether the rule of one slot is lifted for the client, given the format level.
+// mayCross reports whether the rule of one slot is lifted for the client.
 func (c *client) mayCross() bool {
 	return c.worker.cfg.Crossings && c.state.Database() == 0
-}
-
-// cannotCross says why a client that may cross cannot now, or else returns "".
-func (c *client) cannotCross() string {
-	if why := c.unreachable(); why != "" || c.account.level >= format.Level4 {
-		return why
-	}
-	return errCrossingLevel
 }
 
 // crosses reports whether a command is a crossing, or is queued in one, or ends one.
@@ -89,7 +79,7 @@ func (c *client) crosses(st *step) bool {
 // spanOf returns that of a command which crosses, with any transaction so far, or else why it cannot run.
 func (c *client) spanOf(st *step) (s span, why string) {
 	a, t := c.account, &c.multi
-	if why := c.cannotCross(); why != "" {
+	if why := c.unreachable(); why != "" {
 		return s, why
 	}
 	var earlier []int
@@ -216,12 +206,12 @@ func (c *client) lastOn(s *span, anywhere bool) (last *request) {
 
 // doubtsOn reports whether a write that the client has given up on may still run in a span's partitions.
 func (c *client) doubtsOn(s *span) bool {
-	if c.mailOrder == nil {
+	if c.alias == nil {
 		return false
 	}
 	for _, p := range s.partitions {
 		for r := c.account.queues[p].head; r != nil; r = r.after {
-			if r.order == c.mailOrder && r.writes() {
+			if r.alias == c.alias && r.writes() {
 				return true
 			}
 		}

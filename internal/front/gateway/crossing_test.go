@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/testing/simhost"
@@ -185,14 +184,6 @@ func TestACrossingPastALimitChangesNothing(t *testing.T) {
 	c := w.dial().says("MULTI", "+OK", "SET a "+large, "+QUEUED", "SET b "+large, "+QUEUED", "SET "+far+" "+large, "-ERR the request is too large…", "EXEC", "-EXECABORT…")
 	c.says("EVAL redis.call('set',KEYS[1],1)~return~redis.call('set','undeclared',1) 2 {a}1 "+far, "-ERR…")
 	c.says("EXISTS a b undeclared "+far, ":0")
-}
-
-func TestCrossingsNeedLevel4(t *testing.T) {
-	t.Parallel()
-	w := newWorldAt(t, gateway.Config{}, format.Oldest)
-	const refusal = "-CROSSSLOT Keys in request don't hash to the same slot, which needs format level 4…"
-	w.dial().says("RENAME a b", refusal, "MSETNX a 1 b 2", refusal, "EVAL return~1 2 a b", refusal, "WATCH a b", refusal, "UNWATCH", "+OK").
-		says("MULTI", "+OK", "INCR a", "+QUEUED", "INCR b", refusal, "EXEC", "-EXECABORT…", "MSET a 1 b 2", "+OK")
 }
 
 func TestACrossingPublishesOnceItIsSaved(t *testing.T) {

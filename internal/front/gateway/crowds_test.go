@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/platform/host"
 )
@@ -41,20 +40,16 @@ func TestAnIdleGatewayIsNotReadyWhileEveryNodeIsFrozen(t *testing.T) {
 }
 
 func TestInfoLeavesOutTotalsThatStandStill(t *testing.T) {
-	t.Parallel()
-	// From level 4 the count of keys is not among the totals.
-	for level, figure := range map[format.Level]string{format.Level3: "db0:keys=1", format.Level4: "used_memory:"} {
-		w := newWorldAt(t, gateway.Config{}, level)
-		c := w.dial().says("SET a 1", "+OK")
-		shown := func() bool { return strings.Contains(c.send("INFO memory keyspace").next().Text, figure) }
-		if w.pass(20 * time.Second); !shown() {
-			t.Fatalf("a healthy cluster at level %d does not show %q", level, figure)
-		}
-		w.machines[1].Process().Kill()
-		w.machines[2].Process().Kill()
-		if w.pass(20 * time.Second); shown() {
-			t.Errorf("at level %d, %q of 20 s ago is shown", level, figure)
-		}
+	w := newWorld(t, gateway.Config{})
+	c := w.dial().says("SET a 1", "+OK")
+	shown := func() bool { return strings.Contains(c.send("INFO memory").next().Text, "used_memory:") }
+	if w.pass(20 * time.Second); !shown() {
+		t.Fatal("a healthy cluster does not show its memory")
+	}
+	w.machines[1].Process().Kill()
+	w.machines[2].Process().Kill()
+	if w.pass(20 * time.Second); shown() {
+		t.Error("the memory of 20 s ago is shown")
 	}
 }
 

@@ -36,7 +36,7 @@ func TestAMapThatIsWrongAtItsVersionIsReadAgain(t *testing.T) {
 				case "IDENTITY":
 					reply = "%2\r\n" + bulk("cluster") + bulk(status.Cluster) + bulk("history") + bulk(status.History)
 				case "FOLLOW":
-					reply = "%3\r\n" + bulk("version") + ":1000000\r\n" + bulk("partitions") + ":8\r\n" + bulk("actives") +
+					reply = "%4\r\n" + bulk("level") + ":4\r\n" + bulk("version") + ":1000000\r\n" + bulk("partitions") + ":8\r\n" + bulk("actives") +
 						"*1\r\n*9\r\n" + bulk(told) + ":0\r\n:1\r\n:2\r\n:3\r\n:4\r\n:5\r\n:6\r\n:7\r\n"
 					told = active
 				}

@@ -1,12 +1,8 @@
 package gateway
 
 import (
-	"errors"
 	"math"
-	"slices"
-	"time"
 
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/conn"
 	"example.com/baton/internal/front/pubsub"
@@ -31,7 +27,6 @@ func StartForwarder(h host.Host, cfg Config, scripts *script.Cache) (*Forwarder,
 		return nil, err
 	}
 	for _, w := range g.workers {
-		w.keepLoginsFresh()
 		w.timeOnlyOutages()
 	}
 	return &Forwarder{newPlainPort(g)}, nil
@@ -112,26 +107,4 @@ func (q *queue) renewTimeouts() {
 		}
 		r.due = max(r.due, q.account.now.Add(left))
 	}
-}
-
-// loginTime is how long a forwarder's link may keep the rights that its user had, below level 4.
-const loginTime = 5 * time.Second
-
-var errOldLogin = errors.New("the link's login is due to be renewed")
-
-// keepLoginsFresh has links log in anew from time to time, during an upgrade. A node of the earlier release does not
-// apply a change of the users to its peers' connections.
-func (w *worker) keepLoginsFresh() {
-	var renewal *loop.Task
-	renewal = w.NewTask(func() {
-		renewal.RunBy(w.now.Add(loginTime))
-		for _, a := range w.accountsInOrder() {
-			for _, l := range slices.Clone(a.links) {
-				if l.up && a.password != "" && a.level < format.Level4 {
-					l.fail(errOldLogin)
-				}
-			}
-		}
-	})
-	renewal.Post()
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/testing/simhost"
 )
@@ -68,12 +67,7 @@ func TestANodePostsTheMessagesOfATransactionThatItLeftInDoubt(t *testing.T) {
 		w.allBut(active, pause)
 		pub.publishesInTransaction("c", "d").expect("-UNKNOWN…")
 		want := message("c", "late")
-		if w.level < format.Level4 { // at which it goes ahead
-			pub.blocks("PUBLISH c next")
-			want = message("c", "next")
-		} else {
-			pub.says("PUBLISH c next", behindDoubt)
-		}
+		pub.says("PUBLISH c next", behindDoubt)
 		w.allBut(active, resume)
 		w.dial().says("GET a", `$"1"`)
 		first, second := sub.next().String(), sub.next().String()
@@ -82,19 +76,4 @@ func TestANodePostsTheMessagesOfATransactionThatItLeftInDoubt(t *testing.T) {
 			w.t.Errorf("the subscriber heard %s and %s", first, second)
 		}
 	})
-}
-
-func TestLateMessagesOfANodeDoNotPassThoseThatItForwarded(t *testing.T) {
-	w := newWorldAt(t, gateway.Config{Timeout: 10 * time.Second}, format.Oldest)
-	active, far := w.active("a"), w.keyApartFrom("a")
-	farActive := w.active(far)
-	sub, pub := w.dial().says("SUBSCRIBE a", "*[…"), w.dialer("a")()
-	pub.send("SET a 0", "SET "+far+" 0", "MULTI").expect("+OK", "+OK", "+OK") // a pipeline that has written is not redirected
-	w.allBut(active, func(m *simhost.Machine) { m.Process().Pause() })
-	pub.send("INCR "+far, "PUBLISH a first", "EXEC", "MULTI", "INCR a", "PUBLISH a second", "EXEC")
-	pub.expect("+QUEUED", "+QUEUED", "-UNKNOWN…", "+OK", "+QUEUED", "+QUEUED", "-UNKNOWN…")
-	w.Slow(farActive, active, 10*ms, 0)
-	w.Slow(active, farActive, 10*ms, 0)
-	w.allBut(active, func(m *simhost.Machine) { m.Process().Resume() })
-	sub.expect(message("a", "first"), message("a", "second"))
 }

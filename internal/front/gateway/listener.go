@@ -6,7 +6,6 @@ import (
 	"strconv"
 	"time"
 
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/pubsub"
@@ -250,10 +249,7 @@ func (l *listener) ask(p int, to *link) {
 	for _, n := range [...]uint64{uint64(p), f.tag, ask, uint64(f.keys + l.wideKeys), f.branch, uint64(f.place.Record), f.place.Event} {
 		words = append(words, strconv.FormatUint(n, 10))
 	}
-	if l.account.level >= format.Level4 {
-		words = append(words, "COPIES")
-	}
-	to.command(words...)
+	to.command(append(words, "COPIES")...)
 	if to.quietSince == 0 {
 		to.quietSince = l.account.now
 	}

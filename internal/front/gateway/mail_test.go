@@ -159,7 +159,7 @@ func TestRaisingTheLevelLosesAndRepeatsNoMessage(t *testing.T) {
 				must(w.nodes[0].Admin(admin.Request{Op: admin.OpFinishUpgrade}))
 				finished = true
 			})
-			for !finished || w.nodes[0].Map().Level() < format.Level4 {
+			for !finished || w.nodes[0].Map().Level() < format.Latest {
 				publish()
 			}
 			for range 100 {
@@ -177,12 +177,6 @@ func TestRaisingTheLevelLosesAndRepeatsNoMessage(t *testing.T) {
 func TestOnlyANodeMayStampAMessage(t *testing.T) {
 	w := newWorld(t, gateway.Config{})
 	w.dialer("a")().says("ONCE.STAMPED 1 0 2 1 1 1 "+strings.Repeat("s", len(record.Stamp{}.Append(nil)))+" 3 PUBLISH a x", "-NOPERM only a node…")
-}
-
-func TestNoMailIsLoggedAtLevel3(t *testing.T) {
-	t.Parallel()
-	w := newWorldAt(t, gateway.Config{}, format.Oldest)
-	w.dialer("a")().says("ONCE.MAIL 1 0 2 1 1 1", `*[:1 +retry $"TRYAGAIN ONCE.MAIL needs format level 4…`)
 }
 
 // If the first were redirected, its client would send it again after the second had been heard.

@@ -1,12 +1,10 @@
 package gateway_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/gateway"
 )
 
@@ -55,25 +53,6 @@ func TestAnIDAgesFromWhenItWasAskedFor(t *testing.T) {
 	w.front.Process().Resume()
 	w.pass(5 * time.Second)
 	w.dial().says("INCR a", ":1", "INCR a", ":2")
-}
-
-func TestAtLevel3ALateMessageNeverFollowsALaterOne(t *testing.T) {
-	t.Parallel()
-	w := newWorldAt(t, gateway.Config{}, format.Oldest)
-	news := w.keyApartFrom("a")
-	sport := news
-	for i := 0; sport == news || w.active(sport) != w.active(news); i++ {
-		sport = fmt.Sprint("sport", i)
-	}
-	subscriber := w.dial().send("SUBSCRIBE "+news+" "+sport).expect("*[…", "*[…")
-	c, active := w.dial().says("SET a 0", "+OK"), w.active("a")
-	w.CutOneWay(active, w.front)
-	c.says("MULTI", "+OK", "INCR a", "+QUEUED", "PUBLISH "+news+" held", "+QUEUED", "PUBLISH "+sport+" won", "+QUEUED", "EXEC", "-UNKNOWN…")
-	c.says("PUBLISH "+news+" free", ":1")
-	w.HealAll()
-	subscriber.expect(message(news, "free"), message(sport, "won"))
-	c.says("GET a", `$"1"`, "PUBLISH "+news+" end", ":1")
-	subscriber.expect(message(news, "end"))
 }
 
 func TestOnlyAClusterClientsLoneCommandIsToldThatTheClusterIsDown(t *testing.T) {

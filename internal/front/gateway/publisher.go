@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/pubsub"
@@ -17,17 +16,6 @@ import (
 // has its messages logged with its changes, and its partition posts them whatever becomes of the gateway. Nothing can
 // hold those back, so it is the transaction that waits, for all the earlier commands that are not of its partition. The
 // client gets its reply once the messages are saved at their homes (receipts.go).
-//
-// At format level 3 a transaction's messages come back with its reply instead, and go on as letters.
-
-// publishing says what becomes of the messages of a request's commands.
-type publishing uint8
-
-const (
-	silent    publishing = iota // they can have none
-	mails                       // their partition posts them
-	handsBack                   // they come back with the reply
-)
 
 // publisher is the part of a client that keeps its messages in order.
 type publisher struct {
@@ -37,10 +25,13 @@ type publisher struct {
 	// lastMailer is the last request that mails, until it is answered. No unanswered one before it is of another partition.
 	lastMailer *request
 	inDoubt    pubsub.Doubts
-	mailOrder  *pubsub.Order // nil until a write is given up on
+	alias      *alias // nil until a write is given up on
 	// formerAccounts are those whose queues may have commands of its that are in doubt.
 	formerAccounts []*account
 }
+
+// An alias stands for a client in the writes that it has given up on, which outlive it. Only its address matters.
+type alias struct{ _ byte }
 
 // sending is the mail of a client's request, which is in no queue.
 type sending struct {
@@ -67,14 +58,6 @@ func (c *client) publish(st *step) {
 	c.postMail()
 }
 
-// publishing is that of a request which may publish, if it starts now.
-func (a *account) publishing() publishing {
-	if a.level < format.Level4 {
-		return handsBack
-	}
-	return mails
-}
-
 // mayMail reports whether a command starts a transaction or script that may publish.
 func (c *client) mayMail(st *step) bool {
 	return st.mayPublish && !st.spec.Publishes() || c.multi.Open() && c.multi.request.mayPublish
@@ -83,16 +66,13 @@ func (c *client) mayMail(st *step) bool {
 // awaitsOtherWays reports whether a request that may publish must wait before it goes to a queue, and if so holds the
 // client's input.
 func (c *client) awaitsOtherWays(q *queue) bool {
-	if c.account.publishing() != mails {
-		return false
-	}
 	var last *request
 	r := c.head
 	if c.lastMailer != nil {
 		r = c.lastMailer
 	}
 	for ; r != nil; r = r.next {
-		sameWay := r.queue == q && r.publishing != handsBack || r.sending != nil && r.sending.way == q.way()
+		sameWay := r.queue == q || r.sending != nil && r.sending.way == q.way()
 		if !r.done && !sameWay {
 			last = r
 		}
@@ -101,14 +81,6 @@ func (c *client) awaitsOtherWays(q *queue) bool {
 }
 
 func (q *queue) way() pubsub.Way { return pubsub.Way(q.partition) }
-
-// startPublishing is given a request that may publish, as it goes to its queue.
-func (c *client) startPublishing(r *request) {
-	r.publishing = c.account.publishing()
-	if r.publishing == mails {
-		c.lastMailer = r
-	}
-}
 
 // takeReceipt is given a write that has left the queue, and whose partition has yet to post its mail.
 func (q *queue) takeReceipt(r *request, answer []byte) {
@@ -123,34 +95,18 @@ func (q *queue) takeReceipt(r *request, answer []byte) {
 	q.inquire(receipt, r.publications, c.endOf(r))
 }
 
-// takeMail is given a write that has left its queue, and whose reply has handed mail back.
-func (a *account) takeMail(r *request, reply []byte) {
-	mail, reply := pubsub.Detach(bytes.Clone(reply))
-	c := r.client
-	if c == nil {
-		a.post(r.order.AdmitLate(mail, r.place), true, func([]byte) { a.recycle(r) })
-		return
-	}
-	r.sending = &sending{way: pubsub.Letter, mail: mail, reply: reply}
-	c.unposted++
-	c.postMail()
-}
-
 // giveUp prepares the empty write that stands for one of the client's. Recycling it ends the doubt.
 func (c *client) giveUp(r, empty *request) {
-	if c.mailOrder == nil {
-		c.mailOrder = &pubsub.Order{}
+	if c.alias == nil {
+		c.alias = &alias{}
 	}
-	empty.order, empty.place = c.mailOrder, c.mailOrder.Doubt()
+	empty.alias = c.alias
 	empty.onlyReads = r.onlyReads && !r.mayPublish // a numbered read leaves nothing for a crossing to wait for
 	if r.crossing != nil {
 		r.crossing.leaveInDoubt(r, empty)
 	}
-	switch r.publishing {
-	case mails:
+	if r.mayPublish {
 		empty.settle = c.doubt(r.queue.way())
-	case handsBack:
-		empty.settle = c.doubt(pubsub.Letter)
 	}
 }
 
@@ -205,12 +161,11 @@ func (c *client) postMail() {
 		s, mail := r.sending, r.sending.mail
 		s.mail, c.lastPosted, c.unposted = nil, r, c.unposted-1
 		switch {
-		case c.gone && s.reply == nil: // nothing starts for a client that has gone
+		case c.gone: // nothing starts for a client that has gone
 		case c.inDoubt.Bar(pubsub.Letter):
 			c.endSending(r, new([]byte("-"+pubsub.ErrTextBehindDoubt+"\r\n")))
 		default:
-			c.mailOrder.Note(mail)
-			s.post = c.account.post(mail, s.reply != nil, c.endOf(r))
+			s.post = c.account.post(mail, false, c.endOf(r))
 			s.post.publish = r
 		}
 	}

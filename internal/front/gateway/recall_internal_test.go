@@ -6,7 +6,6 @@ import (
 	"unicode"
 
 	"example.com/baton/internal/front/once"
-	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/testing/simhost"
 )
 
@@ -35,9 +34,9 @@ func TestWritesGetNewNumbersOnlyIfNoSendingOfThemCanRun(t *testing.T) {
 			}
 			a := newAccount(w, login{})
 			q := &queue{account: a, link: &link{account: a, up: true}, id: 7, floor: 1, nextNumber: 1, numberedAt: w.now}
-			senders := map[rune]*pubsub.Order{'a': {}, 'b': {}}
+			senders := map[rune]*alias{'a': {}, 'b': {}}
 			for _, who := range "aaab" {
-				q.add(&request{verb: once.Write, buf: []byte{byte(who)}, order: senders[who]})
+				q.add(&request{verb: once.Write, buf: []byte{byte(who)}, alias: senders[who]})
 			}
 			if c.sentBefore {
 				q.rewind()
@@ -52,22 +51,22 @@ func TestWritesGetNewNumbersOnlyIfNoSendingOfThemCanRun(t *testing.T) {
 			w.now = q.resumeAt
 			q.run()
 			got := ""
-			for r := q.head; r != q.unsent; r = r.after {
+			for r := q.head; r != nil; r = r.after {
 				got += fmt.Sprintf("%s%d ", r.buf, r.number)
 			}
 			if got != c.want {
-				t.Errorf("it sends %q, want %q", got, c.want)
+				t.Errorf("the numbers are %q, want %q", got, c.want)
 			}
 		})
 	}
 }
 
 func TestNoRequestPassesItsOwnClientsOrALetter(t *testing.T) {
-	q, senders := &queue{account: &account{worker: &worker{}}}, map[rune]*pubsub.Order{'a': {}, 'b': {}}
+	q, senders := &queue{account: &account{worker: &worker{}}}, map[rune]*alias{'a': {}, 'b': {}}
 	for _, name := range "aABbB-B" {
-		r := &request{verb: once.Write, buf: []byte{byte(name)}, order: senders[unicode.ToLower(name)]}
+		r := &request{verb: once.Write, buf: []byte{byte(name)}, alias: senders[unicode.ToLower(name)]}
 		if name == '-' {
-			r.post, senders['b'] = &post{}, &pubsub.Order{}
+			r.post, senders['b'] = &post{}, &alias{}
 		}
 		q.insert(r, nil)
 	}

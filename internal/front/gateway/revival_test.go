@@ -6,7 +6,7 @@ import (
 	"example.com/baton/internal/front/gateway"
 )
 
-// At level 3 the nodes wait before they vote, and at level 4 a message waits for subscribers. Both would be too long.
+// A message waits for its subscribers to come back. That and a wait before the nodes vote would together be too long.
 func TestAShortRestartOfAllFailsNoWriteBehindAMessage(t *testing.T) {
 	atEachLevel(t, gateway.Config{}, func(w *world) {
 		c := w.dial().says("INCR a", ":1")

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/once"
 )
 
@@ -13,7 +12,7 @@ import (
 
 // skip begins that, and reports whether it could.
 func (q *queue) skip() bool {
-	if q.account.level < format.Level4 || q.skipping || q.opening || q.nextNumber == q.floor {
+	if q.skipping || q.opening || q.nextNumber == q.floor {
 		return false
 	}
 	for r := q.head; r != nil; r = r.after {

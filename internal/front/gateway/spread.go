@@ -15,7 +15,7 @@ const (
 )
 
 // A read such as MGET is a crossing like any other, if it can be. Otherwise it is spread: it runs as one request
-// for each slot. That is so at format level 3, in a node that forwards, beside a node of v0.4.0, whose transactions make
+// for each slot. That is so in a node that forwards, beside a node of v0.4.0, whose transactions make
 // values travel and take no turns, and past these limits or that on partitions.
 //
 // A write such as DEL is always spread. As crossings, those of the same keys would take two syncs each, one at a time.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strconv"
 
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/pubsub"
 )
 
@@ -50,7 +49,7 @@ func (l *listener) briefStandbys(f *feed) {
 
 // brief tells a node the topics that a feed may have messages on, unless it knows them.
 func (l *listener) brief(to *link, f *feed) {
-	if !to.toldName && l.account.level >= format.Level4 {
+	if !to.toldName {
 		to.toldName = true
 		to.command("LISTEN.AS", to.nameFor(l.name))
 	}

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/storage/timeline"
 	"example.com/baton/internal/testing/simhost"
@@ -168,15 +167,6 @@ func TestAReadWaitsAtTheClusterPortToo(t *testing.T) {
 	w.pass(100 * ms)
 	w.dial().adds("q", 1)
 	reader.expect(entry("q", 1))
-}
-
-func TestRedisStreamsSayThatTheyNeedLevel4(t *testing.T) {
-	w := newWorldAt(t, gateway.Config{}, format.Level3)
-	for _, c := range []*conn{w.dial(), w.dialer("q")()} {
-		for _, command := range []string{"XADD q * a 1", "XGROUP CREATE q g $ MKSTREAM", "XREAD BLOCK 0 STREAMS q $", "XLEN q"} {
-			c.says(command, "-ERR a Redis stream needs format level 4…")
-		}
-	}
 }
 
 // After a role change nobody's turn comes for a while, not even that of a read which is going to fail.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/gateway"
 )
 
@@ -26,8 +25,6 @@ func TestAPublishInATransactionHasTheCountOfItsHome(t *testing.T) {
 				"EVAL redis.call('PUBLISH','else','b')~return~7 0", "PUBLISH else c", "SPUBLISH news d", "PUBLISH news e")
 			exec(c, "*[:12]", "PUBLISH news f")
 		}
-		if w.level >= format.Level4 {
-			exec(w.dial(), "*[:3 :1 :12]", "INCR "+far, "INCR "+w.keyApartFrom(far)+"x", "PUBLISH news g")
-		}
+		exec(w.dial(), "*[:3 :1 :12]", "INCR "+far, "INCR "+w.keyApartFrom(far)+"x", "PUBLISH news g")
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/front/script"
 )
@@ -108,11 +107,9 @@ func TestAReadBehindAFailedWatchGuardsItsTransaction(t *testing.T) {
 }
 
 func TestAWatchThatTheGatewayRefusesGuardsWhatWasSentBehindIt(t *testing.T) {
-	t.Parallel()
-	w := newWorldAt(t, gateway.Config{}, format.Oldest)
-	for watch, refusal := range map[string]string{"WATCH a b": "-CROSSSLOT…", numbered("WATCH", " {a}%d", 1025): "-ERR through a gateway…"} {
-		c := w.dial().says(watch, refusal, "GET a", "_").says("MULTI", "+OK", "SET a 1", "+QUEUED", "EXEC", "N")
-		c.says(watch, refusal, "MULTI", "+OK", "SET a 1", "+QUEUED", "EXEC", "N")
-		c.says(watch, refusal).says("GET a", "_").says("MULTI", "+OK", "DEL a", "+QUEUED", "EXEC", "*[:0]")
-	}
+	w := newWorld(t, gateway.Config{})
+	watch, refusal := numbered("WATCH", " {a}%d", 1025), "-ERR through a gateway…"
+	c := w.dial().says(watch, refusal, "GET a", "_").says("MULTI", "+OK", "SET a 1", "+QUEUED", "EXEC", "N")
+	c.says(watch, refusal, "MULTI", "+OK", "SET a 1", "+QUEUED", "EXEC", "N")
+	c.says(watch, refusal).says("GET a", "_").says("MULTI", "+OK", "DEL a", "+QUEUED", "EXEC", "*[:0]")
 }

@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/multi"
 	"example.com/baton/internal/front/once"
@@ -35,7 +34,7 @@ type watch struct {
 func (c *client) watch(st *step) {
 	why := st.badKeys
 	if why == command.ErrTextCrossSlot && c.mayCross() {
-		why = c.cannotCross()
+		why = c.unreachable()
 	}
 	if why != "" {
 		c.refuseWatch(why)
@@ -71,7 +70,7 @@ func (c *client) watchesOf(st *step) (watches []*watch) {
 			slot = resp.Slot(key)
 		}
 		if bySlot[slot] == nil {
-			bySlot[slot] = &watch{Watch: multi.Watch{Slot: slot}, mayCross: c.mayCross() && c.account.level >= format.Level4}
+			bySlot[slot] = &watch{Watch: multi.Watch{Slot: slot}, mayCross: c.mayCross()}
 			watches = append(watches, bySlot[slot])
 		}
 		w := bySlot[slot]

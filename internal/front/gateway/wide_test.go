@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/admin"
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/gateway"
 )
 
@@ -83,9 +82,6 @@ func TestAWideReadGetsOneTimeoutForEach1024Slots(t *testing.T) {
 			w.Slow(m, w.front, 1100*ms, 0)
 		}
 		began, want := w.Now(), ":100" // as a transaction, it goes round the cut
-		if w.level == format.Level3 {
-			want = "-UNAVAILABLE…"
-		}
 		if c.says(numbered("EXISTS", " k%d", 2048), want); w.Now()-began > 2*gateway.DefaultTimeout+50*ms {
 			w.t.Errorf("it took %v", w.Now()-began)
 		}

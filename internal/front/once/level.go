@@ -15,7 +15,7 @@ func LevelLabel(level format.Level) string { return fmt.Sprintf(levelLabel, leve
 // LevelOf undoes LevelLabel. A gateway that gave none knows only the oldest level.
 func LevelOf(label string) (level format.Level) {
 	if _, err := fmt.Sscanf(label, levelLabel, &level); err != nil {
-		return format.Oldest
+		return format.Level3
 	}
 	return level
 }

@@ -101,7 +101,7 @@ func (s *session) batonAdmin(args [][]byte) bool {
 	if m := s.Env.Map(); q.Op == admin.OpStatus && m != nil && !s.Working.Ask(statusRowBytes*(len(m.Entries)+4*len(m.Nodes))) {
 		return false
 	}
-	q.KeyNames, q.ToolLevel = s.Client.Rights&auth.Admin != 0, max(q.ToolLevel, format.Oldest)
+	q.KeyNames, q.ToolLevel = s.Client.Rights&auth.Admin != 0, max(q.ToolLevel, format.Level3)
 	s.Offload(s.Host.Go, func(out *resp.Writer) func() {
 		result, err := s.Env.Admin(q)
 		var b []byte

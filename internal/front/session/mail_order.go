@@ -12,7 +12,7 @@ import (
 
 // awaitsOtherWays reports whether a job with keys must wait for earlier replies. Their gates then wake the task.
 func (s *session) awaitsOtherWays(j *exec.Job) bool {
-	if !j.Mails || !s.Holding() || !j.MayPublish(s.srv.Scripts()) || s.Settled() {
+	if !s.Holding() || !j.MayPublish(s.srv.Scripts()) || s.Settled() {
 		return false
 	}
 	p := s.Env.Keeper().Env.Settings.PartitionOf(j.Slot)
@@ -31,7 +31,7 @@ func (s *session) awaitsOtherWays(j *exec.Job) bool {
 
 // overtakesDoubt reports whether a job would run on a copy, and might publish ahead of a message that is in doubt.
 func (s *session) overtakesDoubt(j *exec.Job, c *partition.Copy) bool {
-	return j.Mails && s.inDoubt.Bar(pubsub.Way(c.ID())) && s.mayPublishOn(j, c)
+	return s.inDoubt.Bar(pubsub.Way(c.ID())) && s.mayPublishOn(j, c)
 }
 
 // overtakesRefusal reports whether a job would run on a copy, and might publish ahead of a command that has been redirected.
@@ -46,20 +46,8 @@ func (s *session) mayPublishOn(j *exec.Job, c *partition.Copy) bool {
 // doubtMail is for a held reply that is given up for UNKNOWN, since its write may or may not be saved.
 func (s *session) doubtMail(h *exec.HeldReply) {
 	if _, mailed := h.Receipt(); !mailed {
-		s.keepMail(h)
 		return
 	}
 	settle, w := s.inDoubt.Add(pubsub.Way(h.Partition())), s.worker
 	s.srv.inside.Inquire(&h.Gate, nil, func([]byte) { w.Do(settle) })
-}
-
-// keepMail is for a held reply that will not be given, though its write may be saved.
-func (s *session) keepMail(h *exec.HeldReply) {
-	if !h.Changed() || h.Refused || h.Posting != nil || !s.hasLetters(h) {
-		return
-	}
-	if s.late == nil {
-		s.late = s.srv.inside.NewLateMail(s.worker.Loop)
-	}
-	s.late.Keep(h, s.Out.Buf[h.Start:h.End], &s.inDoubt)
 }

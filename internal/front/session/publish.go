@@ -7,7 +7,6 @@ import (
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/gateway"
-	"example.com/baton/internal/front/inside"
 	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/platform/host"
@@ -15,8 +14,7 @@ import (
 )
 
 // A job with keys has its messages logged in its own record, and its partition posts them (mail_order.go). The session
-// itself sends home, as letters, a PUBLISH and the messages of a job without keys, which are attached to its reply. At
-// format level 3 that goes for every job.
+// itself sends home, as letters, a PUBLISH and the messages of a job without keys, which are attached to its reply.
 //
 // It posts its letters in the order of its commands, each when those before it are saved and their partitions have posted
 // their mail. Either way, a reply is held until its messages are saved at their homes.
@@ -28,7 +26,6 @@ type outgoing struct {
 	mailed       bool // some may have mail
 	postingBytes int
 	inDoubt      pubsub.Doubts
-	late         *inside.LateMail
 }
 
 // publish serves PUBLISH and SPUBLISH.
@@ -116,7 +113,6 @@ func (s *session) post(p *exec.Posting) {
 		p.Outcome = new([]byte("-" + pubsub.ErrTextBehindDoubt + "\r\n"))
 		return
 	}
-	s.late.MakeWay(mail)
 	s.srv.inside.PostHome(mail, p.Reply != nil, s.endOf(p))
 }
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/record"
@@ -34,8 +33,7 @@ func (sv *Service) MapChanged(m *partmap.Map) {
 	now := sv.env.Host.Now()
 	sv.firstMapAt = cmp.Or(sv.firstMapAt, now)
 	recovered := func(e *partmap.Entry) bool { return e.Cause == partmap.Recovery && e.Names(sv.env.Self()) }
-	waitedToVote := m.Level() < format.Level4 // and for as long
-	if !waitedToVote && now.Sub(sv.firstMapAt) < revivalTime && slices.ContainsFunc(m.Entries, recovered) {
+	if now.Sub(sv.firstMapAt) < revivalTime && slices.ContainsFunc(m.Entries, recovered) {
 		sv.revivedAt.Store(int64(sv.firstMapAt.Add(revivalTime)))
 	}
 }

@@ -55,7 +55,7 @@ func (ln *Link) submitLoose(h *once.Header, args [][]byte) {
 		tr.header.Verb = once.Read
 	}
 	tr.read(req, exec.OwnArgs(args[1:]))
-	if req.Job.HasScript() && tr.hearsOfProgress() {
+	if req.Job.HasScript() && tr.ofGateway() {
 		req.Running = func() {
 			if !ln.closed {
 				ln.conn.Give(once.Answer{Tag: tag, Status: once.Running})

@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/once"
@@ -16,8 +15,7 @@ const ErrRevoked = "NOPERM The password that this connection logged in with has 
 
 // admit returns the error that refuses a command of a tagged request, or "".
 func (tr *track) admit(spec *command.Spec, args [][]byte) (why string) {
-	// At level 3 only the gateway has the messages of a saved transaction, so it must be able to post them.
-	if tr.link.conn.Revoked() && (tr.header.Verb != once.Post || tr.Env.Map().Level() >= format.Level4) {
+	if tr.link.conn.Revoked() {
 		return ErrRevoked
 	}
 	return tr.Client.Readmit(spec, args)

@@ -1,7 +1,6 @@
 package tagged
 
 import (
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/platform/loop"
@@ -22,14 +21,9 @@ func (tr *track) awaitsItself(j *exec.Job, v partition.Verdict) bool {
 	return v.LentAt != 0 && tr.Request.Now.Sub(v.LentAt) >= once.HoldUpTime && j.Numbered != nil && tr.copy.IsRunning(j.Numbered)
 }
 
-// hearsOfProgress reports whether the link's client can be told that a request is at work.
-func (tr *track) hearsOfProgress() bool {
-	return tr.ofGateway() && min(tr.Env.Map().Level(), once.LevelOf(tr.Client.Labels().LibVersion)) >= format.Level4
-}
-
 // reportRunning is called when a script has gone to another thread, or is found there.
 func (tr *track) reportRunning() {
-	if !tr.hearsOfProgress() {
+	if !tr.ofGateway() {
 		return
 	}
 	if tr.report == nil {

@@ -23,7 +23,7 @@ import (
 //
 //	BATON BACKUP p START v    takes a snapshot for a backup of format v, and returns the first block of its history.Base
 //	BATON BACKUP p NEXT       returns its next block, or null
-//	BATON BACKUP p NEXT MANY  returns a list of the next few, the last of which may be null. A node of v0.3.0 ignores MANY.
+//	BATON BACKUP p NEXT MANY  returns a list of the next few, the last of which may be null.
 //	BATON LOAD p START base   returns 1, or 0 if the partition has its snapshot already
 //	BATON LOAD p PART bytes   takes the start of a block that is too large for one request
 //	BATON LOAD p NEXT bytes   takes a block, or the rest of one

@@ -24,10 +24,10 @@ const (
 const Current = Format3
 
 // StampOf returns the stamp that only releases which know a level can read.
-func StampOf(level format.Level) Stamp { return Stamp(level.OrOldest()) }
+func StampOf(level format.Level) Stamp { return Stamp(level.Stated()) }
 
 // Level returns the format level at which a folder or a backup with this stamp is opened.
-func (s Stamp) Level() format.Level { return format.Level(uint16(s)).OrOldest() }
+func (s Stamp) Level() format.Level { return format.Level(uint16(s)).Stated() }
 
 // Check returns a VersionError unless this release reads files with that stamp.
 func (s Stamp) Check() error {

@@ -45,7 +45,22 @@ var _ = area([]bug{
 	{
 		name: "gateway-keeps-the-only-mail", test: "front/gateway.TestASavedTransactionIsPublishedOnceWhoeverDies",
 		family: "messages", symptom: "P9 heard",
-		edits: []edit{{"front/gateway/publisher.go", "if a.level < format.Level4 {", "if a.level <= format.Level4 {"}},
+		edits: []edit{
+			{"front/gateway/link.go", "h.Verb = once.Mail", "h.Verb = once.Write"},
+			{"front/gateway/publisher.go", "func (q *queue) way() pubsub.Way {", `func (r *request) postAttached(reply []byte) bool {
+				if r.client == nil || !pubsub.HasMail(reply) {
+					return false
+				}
+				r.sending = &sending{way: pubsub.Letter}
+				r.sending.mail, r.sending.reply = pubsub.Detach(bytes.Clone(reply))
+				r.client.unposted++
+				r.client.postMail()
+				return true
+			}
+
+			func (q *queue) way() pubsub.Way {`},
+			{"front/gateway/queue.go", "case a.Status == once.Mailed:", "case r.postAttached(reply):\ncase a.Status == once.Mailed:"},
+		},
 	},
 	// A home drops what a new active posts again.
 	{

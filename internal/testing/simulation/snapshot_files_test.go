@@ -1,9 +1,12 @@
 package simulation
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/baton/internal/storage/blockfile"
 )
 
 func TestReadersOfSnapshotsWaitForDescriptors(t *testing.T) {
@@ -17,7 +20,7 @@ func TestReadersOfSnapshotsWaitForDescriptors(t *testing.T) {
 		for _, suffix := range []string{"a", "b", "c", "d"} {
 			c.call(s).send("SETRANGE {" + key + "}" + suffix + " 100000 x").expect(":")
 		}
-		c.call(s).send("BATON BACKUP 0 START 4").expect("$") // which takes a snapshot
+		c.call(s).send(fmt.Sprint("BATON BACKUP 0 START ", blockfile.Version)).expect("$") // which takes a snapshot
 		begins := func(k *caller) bool {
 			for range 2 { // the first batch may hold only a rollback
 				if strings.Contains(k.send("CHANGES.READ BYTES 1 BLOCK 500").next().String(), "snapshot-begin") {
