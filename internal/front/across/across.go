@@ -25,6 +25,7 @@
 //	clerk.go           steps 3 and 4 at the home, and those questions
 //	reads.go           what takes the place of all four if it only reads
 //	turns.go           how those that want the same keys take turns
+//	sharing.go         how those of one home share their loans instead
 //	message.go         what nodes say to each other; calls.go and wire.go carry it
 //	delays.go          what becomes of one that meets a long script
 //	runner.go          runs one of those operations

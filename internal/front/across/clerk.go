@@ -60,9 +60,15 @@ func (k *clerk) review(copies []*partition.Copy) []*partition.Copy {
 
 // repay sends each lender its share of a saved debt, for as long as the copy is the active of an epoch.
 func (o *Office) repay(c *partition.Copy, epoch record.Epoch, debt record.Debt) {
-	left, changed := len(debt.Shares), debt.Changed()
+	left, changed, recovered := len(debt.Shares), debt.Changed(), false
+	if debt.IsShared() {
+		c.Loans().Revisit(epoch, func(d *ledger.Desk) { recovered = d.Recovery != debt.Attempt.Recovery })
+	}
 	for _, s := range debt.Shares {
 		message := encodeReturn(s.Epoch, &record.Return{Attempt: debt.Attempt, Loan: s.Loan, Commit: debt.Index, Changed: changed}, s.Changes, c.ToldUs())
+		if s.Shared {
+			message = order{s.After, recovered}.append(message)
+		}
 		stillOwed := func() bool { return c.Loans().Revisit(epoch, func(*ledger.Desk) {}) }
 		o.insist(s.Lender, message, stillOwed, func() {
 			if left--; left == 0 {

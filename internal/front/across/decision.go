@@ -27,6 +27,8 @@ type decision struct {
 	yields bool
 	// outdated says that a lender's trial is.
 	outdated bool
+	// earlier is the debts whose changes a shared loan's values may lack.
+	earlier []*record.Debt
 }
 
 // withReplies returns the plan's steps, with the replies of those that the lenders have tried.
@@ -34,6 +36,9 @@ func (d *decision) withReplies(call *command.Call) []exec.Step {
 	steps := slices.Clone(d.steps)
 	for i := range d.attempt.loans {
 		b := &d.attempt.loans[i]
+		if b.isShared() {
+			continue
+		}
 		trial := b.trial(call.Tx.Now())
 		_, replies, _ := resp.CutElement(b.text)
 		for _, place := range b.steps {
@@ -74,7 +79,7 @@ func (d *decision) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 		d.yields = true
 	case o.Exists():
 		return d.await(t, desk, o), false
-	case a == nil || d.dateLoans(t):
+	case a == nil || d.followDebts(t, desk) && d.dateLoans(t):
 		if d.hasChanged = !unchanged(t, d.home.watches); a != nil && a.looks && d.Op.Slow {
 			mostUs := t.Tx.MostUs()
 			a.longRun, d.whileBusy = t, func() { d.askToConfirm(mostUs) }
@@ -130,7 +135,7 @@ func (d *decision) Run(call *command.Call, t *partition.Txn, quick bool, run exe
 		_, err := run(d.steps)
 		return err
 	}
-	if quick && d.attempt.bytes > quickBytes {
+	if missed := d.catchUp(); quick && (d.attempt.bytes > quickBytes && !d.attempt.hasShared() || d.attempt.bytes+missed > quickSharedBytes) {
 		return command.ErrOverBudget
 	}
 	start := len(call.Out.Buf)
@@ -158,8 +163,8 @@ func (d *decision) runWithLoans(t *partition.Txn, steps func() ([]int, error)) (
 		if t.Full == admit.None { // so that a script adds nothing to a lender that is full
 			t.Full = b.full
 		}
-		values := b.values
-		if b.standsIn {
+		values := append(slices.Clip(b.values), b.missed...)
+		if b.removes() {
 			values = standIn(d.req.Job.Steps[0], b.text)
 		}
 		if err == nil {
@@ -194,15 +199,15 @@ func (d *decision) runWithLoans(t *partition.Txn, steps func() ([]int, error)) (
 		trial := b.trial(tx.Now())
 		changes := trial.Changes(b.changes)
 		switch moved := len(made[i]) > 0; {
-		case b.standsIn && !moved:
+		case b.removes() && !moved:
 			changes = nil
-		case moved && !b.standsIn:
+		case moved && !b.removes():
 			changes = b.interleave(changes, shiftTimes(made[i], b.aheadMs, 1), makers[i])
 		}
 		if b.onlyReads && guests.Written(i, made[i]) { // a lender tries no script
 			return errors.New(command.ErrTextNoKey)
 		}
-		debt.Shares[i] = record.Share{Lender: b.partition, Recovery: b.recovery, Epoch: b.loan.Epoch, Loan: b.loan.Index, Changes: changes}
+		debt.Shares[i] = record.Share{Lender: b.partition, Recovery: b.recovery, Epoch: b.loan.Epoch, Loan: b.loan.Index, Changes: changes, Shared: b.isShared(), After: b.after}
 		bytes += len(changes)
 	}
 	if bytes > maxBytes {

@@ -10,7 +10,6 @@ import (
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/admit"
-	"example.com/baton/internal/replica/ledger"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/store"
@@ -60,15 +59,12 @@ func (o *Office) Serve(p record.PartitionID, message []byte, answer Answerer) {
 		r.start(func() bool { return s.refuse(o.env.RefusalFor(r.verdict).Text) })
 		return
 	}
-	switch kind(message[0]) {
-	case lend, lendRoom:
-		l := &lending{service: s}
-		if kind(message[0]) == lendRoom {
-			l.wants = int64(f.Number())
-		}
+	switch k := kind(message[0]); k {
+	case lend, lendRoom, lendShared:
+		l := &lending{service: s, kind: k}
 		r.start(func() bool { return l.start(f) })
 	case look, hold:
-		l := &looking{lending: lending{service: s}, holds: kind(message[0]) == hold}
+		l := &looking{lending: lending{service: s, kind: k}, holds: k == hold}
 		r.start(func() bool { return l.start(f) })
 	case stake:
 		r.start(s.stake(f))
@@ -114,6 +110,7 @@ func (s service) conclude(bytes func() []byte) step {
 // lending serves a petition.
 type lending struct {
 	service
+	kind kind
 	petition
 	homeActive partmap.Member // when it came
 	clock      lendersClock
@@ -132,7 +129,7 @@ func (l *lending) start(f *record.Fields) (done bool) {
 // prepare reads the petition, and makes its job.
 func (l *lending) prepare(f *record.Fields, part exec.Part) (ok bool) {
 	entries := l.Env.Map().Entries
-	if !l.decode(f) || int(l.attempt.Home) >= len(entries) {
+	if !l.decode(l.kind, f) || int(l.attempt.Home) >= len(entries) {
 		return false
 	}
 	l.homeActive, l.clock.arrivedMs = entries[l.attempt.Home].Active, l.office.clockMs()
@@ -149,17 +146,18 @@ func (l *lending) Class() admit.Class { return l.class }
 // Begin waits until the keys are free, unless that could deadlock.
 func (l *lending) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 	l.grant = grant{}
-	desk, keys, now := t.Desk(), l.locked(), l.Request.Now
+	desk, now := t.Desk(), l.Request.Now
 	// A home that has moved has dropped its attempts. Each would still take a sync, ahead of all who replace them.
 	if desk == nil || l.Env.Map().Entries[l.attempt.Home].Active != l.homeActive {
 		t.Abort(false)
 		return partition.Verdict{Outcome: partition.Down}, false
 	}
-	o := desk.Obstacle(keys, now)
+	wish := l.wish(t, desk)
+	o := l.loanBefore(desk, wish)
 	if !o.Exists() {
 		o = desk.Bar(now)
 	}
-	if staked := desk.Staked(keys, l.age, ledger.Borrows); staked.Exists() && !o.Outranks(l.age) {
+	if staked := desk.Staked(wish); staked.Exists() && !o.Outranks(l.age) {
 		o = staked
 	}
 	lapsesAt := l.began.Add(petitionTime)
@@ -174,6 +172,9 @@ func (l *lending) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 		l.grant.ruling = changed
 	default:
 		l.grant.recovery, l.clock.lagMs = desk.Recovery, t.LagMs()
+		if l.grant.shares {
+			t.Tx.Held, l.grant.sharers = nil, desk.Sharers(l.keys)
+		}
 		return v, true
 	}
 	t.Abort(false)
@@ -200,14 +201,18 @@ func (l *lending) Run(call *command.Call, t *partition.Txn, quick bool, run exec
 		return err
 	}
 	l.grant.changes = t.Tx.TakeBack()
-	t.Lend(&record.Loan{Attempt: l.attempt, Age: l.age, Keys: l.locked()}, reserves)
+	t.Lend(&record.Loan{Attempt: l.attempt, Age: l.age, Keys: l.locked()}, reserves, l.grant.shares)
 	return nil
 }
 
 // gather tries the commands, and fills the grant with what the home needs.
 func (l *lending) gather(call *command.Call, t *partition.Txn, quick bool, run exec.Runner) error {
 	g, start := grant{ruling: lent, recovery: l.grant.recovery, timeMs: t.Tx.Now(), full: t.Full, room: t.Tx.Room()}, len(call.Out.Buf)
-	g.slot, g.bytes = measure(t.Tx, l.travelling, quick)
+	tried, travelling := l.tried, l.travelling
+	if l.grant.shares {
+		g.shares, g.sharers, tried, travelling = true, l.grant.sharers, nil, l.keys
+	}
+	g.slot, g.bytes = measure(t.Tx, travelling, quick)
 	switch {
 	case t.Tx.LeftDue() != nil:
 		return command.ErrLeftDue
@@ -222,11 +227,11 @@ func (l *lending) gather(call *command.Call, t *partition.Txn, quick bool, run e
 		return nil // and the job is undone, to wait for memory
 	}
 	call.Lifetimes = &g.lifetimes
-	starts, err := run(l.tried)
+	starts, err := run(tried)
 	if call.Lifetimes, g.starts = nil, starts; err != nil {
 		return err
 	}
-	for _, key := range l.travelling {
+	for _, key := range travelling {
 		g.values = t.Tx.AppendValue(g.values, key)
 	}
 	if len(g.values)+t.Tx.LoggedBytes() > maxBytes || len(call.Out.Buf)-start > maxReadBytes {
@@ -273,13 +278,15 @@ type taking struct {
 	tie     record.Tie
 	changes []byte
 	toldUs  int64
-	open    bool    // the loan is
-	heir    *runner // next in line for its keys, if any
-	job     exec.Job
+	order
+	open bool    // the loan is
+	heir *runner // next in line for its keys, if any
+	job  exec.Job
 }
 
 func (k *taking) start(f *record.Fields) (done bool) {
 	k.epoch, k.tie, k.changes, k.toldUs = record.Epoch(f.Number()), f.Element(), f.Element(), readToldUs(f)
+	k.order = readOrder(f)
 	if f.Err != nil || !k.tie.Valid() || k.tie.Role() != record.Returns {
 		return k.refuse(errMalformed)
 	}
@@ -304,9 +311,15 @@ func (k *taking) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 		t.Abort(false)
 		return partition.Verdict{Outcome: partition.Down}, false
 	}
-	if k.open = desk.Has(r.Attempt, r.Loan); k.open {
-		k.heir, _ = desk.Next(r.Loan).(*runner)
+	if k.open = desk.Has(r.Attempt, r.Loan); !k.open {
+		return v, true
 	}
+	if desk.Follow(k.after, k.Task) {
+		t.Abort(false)
+		return partition.Verdict{Outcome: partition.Wait, Until: host.Never}, false
+	}
+	k.heir, _ = desk.Next(r.Loan).(*runner)
+	k.recovered = k.recovered || desk.Recovery.Epoch() > k.epoch
 	return v, true
 }
 
@@ -319,7 +332,7 @@ func (k *taking) Run(_ *command.Call, t *partition.Txn, quick bool, _ exec.Runne
 	if quick && len(k.changes) > quickBytes {
 		return command.ErrOverBudget
 	}
-	if err := t.Tx.Enact(k.changes); err != nil {
+	if err := k.enact(t.Tx); err != nil {
 		return err
 	}
 	var slots []int

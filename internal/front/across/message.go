@@ -17,18 +17,19 @@ import (
 type kind uint8
 
 const (
-	ping     kind = iota // answered at once, with nothing
-	lend                 // a petition, answered with a grant
-	give                 // | epoch of the loan | a tie that Returns | changes | the home's latest TIME |, answered with nothing once the loan is over
-	inquire              // | attempt | lender | loan |, answered with needed or void
-	relay                // another message, which the node is to pass on to the partition's active
-	look                 // a petition of a read, answered with a grant that has no loan. Older nodes call it malformed.
-	confirm              // | attempt | the home's latest TIME |, answered with a grant that has only a ruling
-	lendRoom             // | the memory that it wants | a petition |. Older nodes call it malformed.
-	hold                 // a look that also holds its keys. Older nodes call this and the rest malformed.
-	stake                // | attempt | age | use | keys |, answered with nothing once it is the transaction's turn, or else with notYet
-	unstake              // | age |, answered with nothing
-	asUser               // | user | its password's digest | the rights that it needs | a message with a petition |, answered as that is. Older nodes call it malformed.
+	ping       kind = iota // answered at once, with nothing
+	lend                   // a petition, answered with a grant
+	give                   // | epoch of the loan | a tie that Returns | changes | the home's latest TIME | an order, if the loan is shared |, answered with nothing once the loan is over
+	inquire                // | attempt | lender | loan |, answered with needed or void
+	relay                  // another message, which the node is to pass on to the partition's active
+	look                   // a petition of a read, answered with a grant that has no loan. Older nodes call it malformed.
+	confirm                // | attempt | the home's latest TIME |, answered with a grant that has only a ruling
+	lendRoom               // | the memory that it wants | a petition |. Older nodes call it malformed.
+	hold                   // a look that also holds its keys. Older nodes call this and the rest malformed.
+	stake                  // | attempt | age | use | keys |, answered with nothing once it is the transaction's turn, or else with notYet
+	unstake                // | age |, answered with nothing
+	asUser                 // | user | its password's digest | the rights that it needs | a message with a petition |, answered as that is. Older nodes call it malformed.
+	lendShared             // | the memory that it wants | sharedBytes | contended | a petition |. It needs format level 5.
 )
 
 const notYet = "not yet"
@@ -45,6 +46,10 @@ type petition struct {
 	// mayRehome says that large values should stay where they are.
 	mayRehome bool
 	proto     int
+	// sharedBytes is how large the values may be for the loan to be shared, and 0 if it must not be (sharing.go).
+	sharedBytes int
+	// contended says that it has met another transaction.
+	contended bool
 	claim
 }
 
@@ -99,8 +104,11 @@ func readList(f *record.Fields) (list [][]byte) {
 
 func (p *petition) encode(k kind) []byte {
 	b := append(make([]byte, 0, 256), byte(k))
-	if k == lendRoom {
+	if k == lendRoom || k == lendShared {
 		b = record.AppendNumbers(b, uint64(p.wants))
+	}
+	if k == lendShared {
+		b = record.AppendNumbers(b, uint64(p.sharedBytes), number(p.contended))
 	}
 	b = p.attempt.Append(b)
 	b = record.AppendNumbers(b, p.age, number(p.alone), number(p.mayRehome), uint64(p.proto), uint64(p.class), number(p.byValue()))
@@ -114,7 +122,13 @@ func (p *petition) encode(k kind) []byte {
 	return b
 }
 
-func (p *petition) decode(f *record.Fields) (ok bool) {
+func (p *petition) decode(k kind, f *record.Fields) (ok bool) {
+	if k == lendRoom || k == lendShared {
+		p.wants = int64(f.Number())
+	}
+	if k == lendShared {
+		p.sharedBytes, p.contended = int(min(f.Number(), quickBytes)), f.Number() == 1
+	}
 	p.attempt, p.age, p.alone, p.mayRehome = f.Attempt(), f.Number(), f.Number() == 1, f.Number() == 1
 	p.proto, p.class = int(f.Number()), admit.Class(f.Number())
 	byValue := f.Number() == 1
@@ -150,9 +164,14 @@ const (
 	bulky     // the values are large, so the lender would rather be the home
 )
 
+// sharesFlag is added to the ruling of a grant that shares. Its sharers then follow, after their count.
+const sharesFlag = 0x40
+
 // grant is a lender's answer.
 type grant struct {
 	ruling
+	shares   bool           // the loan is shared, or would have been
+	sharers  []record.Index // the loans that were open on its keys, in order
 	loan     partition.Receipt
 	recovery record.BranchID
 	timeMs   int64 // the lender's, at the loan
@@ -171,7 +190,14 @@ type grant struct {
 
 func (g *grant) encode() []byte {
 	b := make([]byte, 0, 96+len(g.text)+len(g.changes)+len(g.values))
-	b = record.AppendNumbers(b, uint64(g.ruling), uint64(g.loan.Epoch), uint64(g.loan.Index), uint64(g.timeMs), uint64(g.full), uint64(g.room))
+	b = record.AppendNumbers(b, uint64(g.ruling)+sharesFlag*number(g.shares))
+	if g.shares {
+		b = record.AppendNumbers(b, uint64(len(g.sharers)))
+		for _, loan := range g.sharers {
+			b = record.AppendNumbers(b, uint64(loan))
+		}
+	}
+	b = record.AppendNumbers(b, uint64(g.loan.Epoch), uint64(g.loan.Index), uint64(g.timeMs), uint64(g.full), uint64(g.room))
 	b = record.AppendNumbers(b, uint64(g.slot), uint64(g.bytes), uint64(g.recovery))
 	b = record.AppendElement(record.AppendElement(record.AppendElement(b, g.text), g.changes), g.values)
 	b = record.AppendNumbers(g.append(b), uint64(len(g.starts)))
@@ -183,7 +209,13 @@ func (g *grant) encode() []byte {
 
 func (g *grant) decode(b []byte) (ok bool) {
 	f := record.Fields{Rest: b}
-	g.ruling, g.loan = ruling(f.Number()), partition.Receipt{Epoch: record.Epoch(f.Number()), Index: record.Index(f.Number())}
+	if g.ruling = ruling(f.Number()); g.ruling >= sharesFlag {
+		g.ruling, g.shares = g.ruling-sharesFlag, true
+		for n := f.Number(); n > 0 && f.Err == nil; n-- {
+			g.sharers = append(g.sharers, record.Index(f.Number()))
+		}
+	}
+	g.loan = partition.Receipt{Epoch: record.Epoch(f.Number()), Index: record.Index(f.Number())}
 	g.timeMs, g.full, g.room = int64(f.Number()), admit.Shortage(f.Number()), int64(f.Number())
 	g.slot, g.bytes, g.recovery = int(f.Number()), int(f.Number()), record.BranchID(f.Number())
 	g.text, g.changes, g.values = f.Element(), f.Element(), f.Element()
@@ -201,6 +233,23 @@ func (g *grant) decode(b []byte) (ok bool) {
 func encodeReturn(epoch record.Epoch, r *record.Return, changes []byte, toldUs int64) []byte {
 	b := record.AppendNumbers(append(make([]byte, 0, 96+len(changes)), byte(give)), uint64(epoch))
 	return record.AppendNumbers(record.AppendElement(record.AppendElement(b, r.Tie()), changes), uint64(toldUs))
+}
+
+// order is a shared loan's place among the returns.
+type order struct {
+	after     record.LoanName
+	recovered bool // the home has had a forced recovery since the commit
+}
+
+func (o order) append(b []byte) []byte {
+	return record.AppendNumbers(o.after.Append(b), number(o.recovered))
+}
+
+func readOrder(f *record.Fields) order {
+	if len(f.Rest) == 0 {
+		return order{}
+	}
+	return order{f.LoanName(), f.Number() == 1}
 }
 
 func encodeConfirmation(a record.Attempt, toldUs int64) []byte {

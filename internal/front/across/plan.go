@@ -8,6 +8,7 @@ import (
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/replica/admit"
+	"example.com/baton/internal/replica/ledger"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/store"
 )
@@ -28,7 +29,8 @@ type share struct {
 	usage
 	partition record.PartitionID
 	claim
-	steps []int // the places in the plan of those that it tries
+	steps []int      // the places in the plan of those that it tries
+	use   ledger.Use // for which it is staked, if it is a lender's
 	// standsIn says that it is the source of a move, whose removal it tries (move.go).
 	standsIn bool
 	// reservesNothing says that its active is too old to be asked for room.

@@ -65,15 +65,15 @@ func (l *looking) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 		return partition.Verdict{Outcome: partition.Down}, false
 	}
 	o, takesHold := desk.Obstacle(l.keys, l.Request.Now), l.holds && l.hold == nil
+	s := &ledger.Stake{Attempt: l.attempt, Age: l.age, Keys: l.keys, Use: ledger.Reads}
 	switch {
 	case o.Exists() && !l.confirming && l.mayAwaitLoan(l.holds):
 		return l.await(t, desk, o), false
-	case o.Exists(), takesHold && desk.Staked(l.keys, l.age, ledger.Reads).Exists():
+	case o.Exists(), takesHold && desk.Staked(s).Exists():
 		l.grant = grant{ruling: outranked}
 		t.Abort(false)
 		return v, false
 	case takesHold:
-		s := &ledger.Stake{Attempt: l.attempt, Age: l.age, Keys: l.keys, Use: ledger.Reads}
 		if until := t.Hold(s, l.Task); until != 0 {
 			t.Abort(false)
 			return partition.Verdict{Outcome: partition.Wait, Until: until}, false

@@ -27,7 +27,7 @@ func (d *decision) weigh(tx *store.Tx, homeFull admit.Shortage) (mustAsk func() 
 	gains := make([]func() int64, len(loans))
 	for i := range loans {
 		if b := &loans[i]; b.byValue() && b.class > admit.Delete {
-			gains[i] = tx.Weigh(slices.Values(b.travelling))
+			gains[i] = tx.Weigh(slices.Values(b.guests()))
 		}
 	}
 	var homeGain func() int64

@@ -18,8 +18,8 @@ const renewalTime = ledger.StakeTime / 2
 // giveWay drops an attempt that has met another transaction. If even its turn has not helped, what is in the way may
 // last, so the next attempt waits for that with no stakes.
 func (t *transaction) giveWay(at *share) (done bool) {
-	a := t.attempt
-	if t.holds = false; t.staked {
+	a, isFirst := t.attempt, !t.contended
+	if t.holds, t.contended = false, true; t.staked {
 		t.mindSize(a)
 		return t.tryAgain(at)
 	}
@@ -34,9 +34,29 @@ func (t *transaction) giveWay(at *share) (done bool) {
 			}
 		}
 		t.mindSize(a)
+		if t.foreseeSharing(a) && isFirst {
+			t.copy.Loans().Visit(&t.Request, func(v partition.Active) {
+				t.place.Leave()
+				t.age = v.Convoy(t.age, t.Request.Now)
+				t.place.Age = t.age
+			})
+		}
 		return t.awaitTurn(a.Attempt)
 	})
 	return true
+}
+
+// foreseeSharing notes what the next attempt is likely to get from each lender, given one that has failed. It reports
+// whether that is a shared loan from all.
+func (t *transaction) foreseeSharing(a *attempt) (all bool) {
+	all = true
+	for i := range a.loans {
+		b := &a.loans[i]
+		if b.use = ledger.Shares; t.sharedBytes(b.share) == 0 || b.ruling == outranked && !b.shares {
+			b.use, all = ledger.Borrows, false
+		}
+	}
+	return all
 }
 
 func (t *transaction) awaitTurn(last record.Attempt) (done bool) {
@@ -56,7 +76,7 @@ func (t *transaction) awaitTurn(last record.Attempt) (done bool) {
 	t.staked, t.yielded = true, false
 	place(&t.home, ledger.Commits)
 	for _, s := range t.lenders {
-		place(s, ledger.Borrows)
+		place(s, s.use)
 	}
 	t.then(func() bool {
 		switch {
@@ -67,6 +87,7 @@ func (t *transaction) awaitTurn(last record.Attempt) (done bool) {
 			return t.awaitTurn(last)
 		}
 		t.holds = true
+		t.copy.Loans().Visit(&t.Request, func(v partition.Active) { v.CloseConvoy(t.age) })
 		return t.tryAgain(nil)
 	})
 	return true
@@ -117,11 +138,11 @@ func (s service) stake(f *record.Fields) step {
 
 // awaitKeys returns what is in a stake's way. A loan that has lasted is not, since all behind the stake would wait for it too.
 func (s service) awaitKeys(desk *ledger.Desk, stake *ledger.Stake) ledger.Obstacle {
-	if o := desk.Staked(stake.Keys, stake.Age, stake.Use); o.Exists() {
+	if o := desk.Staked(stake); o.Exists() {
 		s.place.Leave()
 		return o
 	}
-	o := desk.Obstacle(stake.Keys, s.Request.Now)
+	o := s.loanBefore(desk, stake)
 	if o.Until = min(o.Until, o.Since.Add(renewalTime)); o.Until <= s.Request.Now {
 		return ledger.Obstacle{}
 	}

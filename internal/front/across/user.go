@@ -11,7 +11,9 @@ import (
 
 // Each node has its own users. So a petition says whose it is, and the lender checks that login as the home has.
 
-func (k kind) isPetition() bool { return k == lend || k == lendRoom || k == look || k == hold }
+func (k kind) isPetition() bool {
+	return k == lend || k == lendRoom || k == lendShared || k == look || k == hold
+}
 
 // callAsUser is Office.call for a transaction's message to a lender.
 func (t *transaction) callAsUser(b *borrowing, message []byte, answer Answerer) {
@@ -82,10 +84,6 @@ func (o *Office) serveAsUser(p record.PartitionID, f *record.Fields, answer Answ
 
 // allowsKeys passes a malformed petition, which is refused when it is served.
 func allowsKeys(limits *auth.Limits, message []byte) bool {
-	f := &record.Fields{Rest: message[1:]}
-	if kind(message[0]) == lendRoom {
-		f.Number()
-	}
 	var p petition
-	return !p.decode(f) || !slices.ContainsFunc(p.locked(), func(key []byte) bool { return !limits.AllowsKey(key) })
+	return !p.decode(kind(message[0]), &record.Fields{Rest: message[1:]}) || !slices.ContainsFunc(p.locked(), func(key []byte) bool { return !limits.AllowsKey(key) })
 }

@@ -42,6 +42,8 @@ type Accounts struct {
 	book   *Book
 	wake   Wake
 	unpaid map[record.Index]*repayment
+	shared sharedDebts
+	convoy convoy
 
 	repaid      []record.Index // and not settled
 	repaidBytes int64
@@ -121,6 +123,7 @@ func (as *Accounts) Repaid(commit record.Index, now host.Instant) {
 		as.wake(w)
 	}
 	delete(as.unpaid, commit)
+	as.shared.repaid(commit)
 	if len(as.repaid) == 0 {
 		as.settleAt = now.Add(settleAfter)
 	}

@@ -25,11 +25,14 @@ type Wake func(loop.Waker)
 func NewDesk(b *Book, attempts Attempts, wake Wake, memory *atomic.Int64, now host.Instant) *Desk {
 	d := &Desk{
 		Locks: Locks{
-			wake: wake, memory: memory, held: store.Held{},
+			wake: wake, memory: memory, held: store.Held{}, sharings: map[string]*sharing{},
 			byIndex: map[record.Index]*lock{}, lines: map[string][]*Borrower{}, called: map[loop.Waker]bool{},
 			stakes: stakes{byAge: map[uint64]*Stake{}, byKey: map[string][]*Stake{}},
 		},
-		Accounts: Accounts{Attempts: attempts, book: b, wake: wake, unpaid: map[record.Index]*repayment{}},
+		Accounts: Accounts{
+			Attempts: attempts, book: b, wake: wake, unpaid: map[record.Index]*repayment{},
+			shared: sharedDebts{next: new(debtLink), latest: map[record.PartitionID]record.LoanName{}},
+		},
 	}
 	open := b.At(lastIndex)
 	for _, loan := range open.Loans {
@@ -47,7 +50,9 @@ func (d *Desk) Note(i record.Index, tie record.Tie, now host.Instant) {
 	case record.Lends:
 		d.lock(d.book.loans.open(i).item, now)
 	case record.Commits:
-		d.owe(d.book.debts.open(i).item)
+		debt := &d.book.debts.open(i).item
+		d.owe(*debt)
+		d.shared.add(debt)
 	case record.Returns:
 		d.unlock(tie.Return().Loan, now)
 	case record.Settles:

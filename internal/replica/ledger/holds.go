@@ -61,9 +61,7 @@ func (ls *Locks) endHold(s *Stake, now host.Instant) {
 	if h.awaitedAt != 0 {
 		h.writesUntil = now.Add(max(leastWritesTurn, now.Sub(h.awaitedAt)/4))
 	}
-	for _, w := range h.waiters {
-		ls.wake(w)
-	}
+	ls.wakeAll(h.waiters)
 	*h = holds{writesUntil: h.writesUntil}
 }
 

@@ -29,10 +29,11 @@ const (
 
 // Locks is the keys that an active has lent, and who waits for them.
 type Locks struct {
-	wake    Wake
-	memory  *atomic.Int64 // counts towards the node's limit
-	held    store.Held
-	byIndex map[record.Index]*lock
+	wake     Wake
+	memory   *atomic.Int64 // counts towards the node's limit
+	held     store.Held
+	byIndex  map[record.Index]*lock
+	sharings map[string]*sharing // by key
 	// lines has the borrowers that wait for each key, oldest first. Only the first is woken when the key is free.
 	lines map[string][]*Borrower
 
@@ -51,12 +52,13 @@ type lock struct {
 	since   host.Instant // when this active made it or found it
 	heardAt host.Instant // when its home last showed that it knows of it
 	// askAt is when to ask the home about it, unless that has a later epoch than asked. It is Never while an answer is awaited.
-	askAt    host.Instant
-	asked    record.Epoch
-	pause    time.Duration // after the next answer
-	commands []loop.Waker
-	insisted bool
-	reserved int64 // of the memory, for its return
+	askAt     host.Instant
+	asked     record.Epoch
+	pause     time.Duration // after the next answer
+	commands  []loop.Waker
+	followers []loop.Waker // returns that must come after its own
+	insisted  bool
+	reserved  int64 // of the memory, for its return
 }
 
 // Borrower is a transaction's place in line for a key.
@@ -64,6 +66,8 @@ type Borrower struct {
 	Waker loop.Waker
 	Age   uint64
 	Owner any
+	// Sharer is its attempt, if it wants a shared loan.
+	Sharer record.Attempt
 
 	locks *Locks // nil while it is in no line
 	key   string
@@ -82,7 +86,7 @@ func (ls *Locks) lock(loan record.Loan, now host.Instant) *lock {
 	l := &lock{Loan: loan, since: now, heardAt: now, askAt: now.Add(askAfter), pause: askAfter, asked: loan.Attempt.Epoch}
 	ls.byIndex[loan.Index] = l
 	for _, key := range loan.Keys {
-		ls.held[string(key)] = loan.Index
+		ls.lockKey(key, l)
 	}
 	ls.Drop(ls.StakeOf(loan.Age), now)
 	return l
@@ -104,9 +108,10 @@ func (ls *Locks) unlock(i record.Index, now host.Instant) {
 		ls.called[w], ls.calledUntil = true, now.Add(callPatience)
 		ls.wake(w)
 	}
+	ls.wakeAll(l.followers)
 	for _, key := range l.Keys {
-		delete(ls.held, string(key))
-		if line := ls.lines[string(key)]; line != nil {
+		free := ls.unlockKey(key, l)
+		if line := ls.lines[string(key)]; line != nil && free {
 			ls.wake(line[0].Waker)
 		}
 	}
@@ -118,9 +123,8 @@ func (ls *Locks) unlock(i record.Index, now host.Instant) {
 func (ls *Locks) dismiss() {
 	for _, i := range slices.Sorted(maps.Keys(ls.byIndex)) {
 		ls.Reserve(i, 0)
-		for _, w := range ls.byIndex[i].commands {
-			ls.wake(w)
-		}
+		ls.wakeAll(ls.byIndex[i].commands)
+		ls.wakeAll(ls.byIndex[i].followers)
 	}
 	for _, key := range slices.Sorted(maps.Keys(ls.lines)) {
 		for _, b := range ls.lines[key] {
@@ -130,16 +134,18 @@ func (ls *Locks) dismiss() {
 	for _, age := range slices.Sorted(maps.Keys(ls.stakes.byAge)) {
 		ls.wake(ls.StakeOf(age).waker)
 	}
-	for _, w := range ls.holds.waiters {
-		ls.wake(w)
-	}
+	ls.wakeAll(ls.holds.waiters)
 	ls.unbar()
 }
 
-func (ls *Locks) unbar() {
-	for _, w := range ls.barred {
+func (ls *Locks) wakeAll(wakers []loop.Waker) {
+	for _, w := range wakers {
 		ls.wake(w)
 	}
+}
+
+func (ls *Locks) unbar() {
+	ls.wakeAll(ls.barred)
 	ls.barred = nil
 }
 
@@ -149,6 +155,11 @@ func (ls *Locks) Held() store.Held {
 		return nil
 	}
 	return ls.held
+}
+
+// AnyLent reports whether any of some keys is on loan.
+func (ls *Locks) AnyLent(keys [][]byte) bool {
+	return slices.ContainsFunc(keys, func(key []byte) bool { return ls.held[string(key)] != 0 })
 }
 
 // Has reports whether a loan is open.
@@ -193,6 +204,9 @@ func (ls *Locks) Admit(w *Wait, waker loop.Waker) bool {
 	}
 	if !slices.Contains(l.commands, waker) {
 		l.commands = append(l.commands, waker)
+		for _, key := range l.Keys {
+			ls.noteRival(key)
+		}
 	}
 	if w.times > 1 && !l.insisted {
 		l.insisted = true
@@ -219,12 +233,18 @@ func (o Obstacle) Exists() bool { return o.Until != 0 }
 // Obstacle returns the oldest loan of any of the keys.
 func (ls *Locks) Obstacle(keys [][]byte, now host.Instant) (o Obstacle) {
 	for _, key := range keys {
-		switch l := ls.byIndex[ls.held[string(key)]]; {
-		case l == nil:
-		case l.silent(now):
-			return Obstacle{Loan: l.Index, key: key, Since: l.since, Until: now.Add(silence)}
-		case !o.Exists() || l.Age < o.age:
-			o = Obstacle{Loan: l.Index, key: key, Since: l.since, age: l.Age, Until: l.heardAt.Add(silence)}
+		loans := []*lock{ls.byIndex[ls.held[string(key)]]}
+		if s := ls.sharings[string(key)]; s != nil {
+			loans = s.loans
+		}
+		for _, l := range loans {
+			switch {
+			case l == nil:
+			case l.silent(now):
+				return Obstacle{Loan: l.Index, key: key, Since: l.since, Until: now.Add(silence)}
+			case !o.Exists() || l.Age < o.age:
+				o = Obstacle{Loan: l.Index, key: key, Since: l.since, age: l.Age, Until: l.heardAt.Add(silence)}
+			}
 		}
 	}
 	return o
@@ -279,6 +299,9 @@ func (ls *Locks) Newest(least host.Instant) host.Instant {
 
 // Queue has a borrower woken when an obstacle may have gone.
 func (ls *Locks) Queue(b *Borrower, o Obstacle) {
+	if o.Loan != 0 {
+		ls.noteRival(o.key)
+	}
 	switch {
 	case o.Loan == 0:
 		if !slices.Contains(ls.barred, b.Waker) {

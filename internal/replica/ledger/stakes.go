@@ -21,9 +21,8 @@ const (
 	Borrows Use = iota
 	Reads
 	Commits // as their home
+	Shares  // with the other transactions of its home. This needs format level 5.
 )
-
-func (u Use) excludes(other Use) bool { return u != other || u == Borrows }
 
 // A Stake keeps younger transactions from some keys, and no command. It is only in memory, and only saves wasted
 // attempts, so it may be lost at any time.
@@ -36,6 +35,10 @@ type Stake struct {
 	lapsesAt host.Instant
 	waker    loop.Waker // that waits for the older ones, if any
 	holds    bool       // see holds.go
+}
+
+func (s *Stake) excludes(other *Stake) bool {
+	return s.Use != other.Use || s.Use == Borrows || s.Use == Shares && s.Attempt.Home != other.Attempt.Home
 }
 
 type stakes struct {
@@ -87,7 +90,7 @@ func (ls *Locks) Drop(s *Stake, now host.Instant) {
 			delete(ls.stakes.byKey, string(key))
 		default:
 			line = slices.Delete(line, place, place+1)
-			if ls.stakes.byKey[string(key)] = line; s.excludes(line[0].Use) {
+			if ls.stakes.byKey[string(key)] = line; s.excludes(line[0]) {
 				ls.wakeFirst(line)
 			}
 		}
@@ -99,7 +102,7 @@ func (ls *Locks) Drop(s *Stake, now host.Instant) {
 
 func (ls *Locks) wakeFirst(line []*Stake) {
 	for i, s := range line {
-		if i > 0 && s.excludes(line[0].Use) {
+		if i > 0 && s.excludes(line[0]) {
 			return
 		}
 		ls.wake(s.waker)
@@ -107,19 +110,43 @@ func (ls *Locks) wakeFirst(line []*Stake) {
 	}
 }
 
-// Staked returns any older transaction's stake that is in the way of a use of some keys.
-func (ls *Locks) Staked(keys [][]byte, age uint64, use Use) Obstacle {
-	for _, key := range keys {
+// Staked returns any older transaction's stake that is in the way of one, which need not have been placed.
+func (ls *Locks) Staked(wish *Stake) Obstacle {
+	for _, key := range wish.Keys {
 		for _, s := range ls.stakes.byKey[string(key)] {
-			if s.Age >= age {
+			if s.Age >= wish.Age {
 				break
 			}
-			if s.excludes(use) {
+			if s.excludes(wish) {
 				return Obstacle{Until: host.Never}
 			}
 		}
 	}
 	return Obstacle{}
+}
+
+// A convoy is the transactions of a home that begin to wait for their turn before the first of them has got its own. They
+// take ages in a row, so that they get one turn together. By their own ages two homes would alternate, and share nothing.
+type convoy struct {
+	age, members uint64
+	until        host.Instant
+}
+
+// Convoy returns the age with which a transaction that may share its loans is to wait for its turn.
+func (as *Accounts) Convoy(age uint64, now host.Instant) uint64 {
+	c := &as.convoy
+	if now >= c.until || c.members == maxSharers {
+		*c = convoy{age: age, until: now.Add(StakeTime)}
+	}
+	c.members++
+	return min(age, c.age+c.members-1)
+}
+
+// CloseConvoy is given the age of a transaction that has got its turn.
+func (as *Accounts) CloseConvoy(age uint64) {
+	if c := &as.convoy; age-c.age < c.members {
+		c.until = 0
+	}
 }
 
 // Lapse ends the stakes that are too old, or whose homes have had a role change.

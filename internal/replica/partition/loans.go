@@ -84,10 +84,12 @@ func (t *Txn) loanError() error {
 }
 
 // Tie has Commit log a tie in t's record.
-func (t *Txn) Tie(tie record.Tie) { t.tie, t.reserves = tie, 0 }
+func (t *Txn) Tie(tie record.Tie) { t.tie, t.reserves, t.shares = tie, 0, false }
 
 // Lend is Tie for a loan, whose return may take so much memory.
-func (t *Txn) Lend(loan *record.Loan, reserves int64) { t.tie, t.reserves = loan.Tie(), reserves }
+func (t *Txn) Lend(loan *record.Loan, reserves int64, shares bool) {
+	t.tie, t.reserves, t.shares = loan.Tie(), reserves, shares
+}
 
 // TieBytes is how much that adds to it.
 func (t *Txn) TieBytes() int {
@@ -105,6 +107,9 @@ func (t *Txn) noteTie() {
 	t.lead.desk.Note(t.copy.log.Last.Index, t.tie, t.began)
 	if t.reserves > 0 {
 		t.lead.desk.Reserve(t.copy.log.Last.Index, t.reserves)
+	}
+	if t.shares {
+		t.lead.desk.Share(t.copy.log.Last.Index)
 	}
 	t.copy.offerDesk()
 }
@@ -240,6 +245,9 @@ type Active struct {
 
 // Epoch is the active's.
 func (v Active) Epoch() record.Epoch { return v.c.seal }
+
+// Level is the format level of its epoch.
+func (v Active) Level() format.Level { return v.c.formatLevel() }
 
 // Saved is the saved point.
 func (v Active) Saved() record.Index { return v.c.log.Saved }

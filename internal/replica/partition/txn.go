@@ -93,6 +93,7 @@ type Txn struct {
 	mail       record.Mail     // that it publishes for other partitions to log
 	tie        record.Tie      // to a transaction across partitions, if any (loans.go)
 	reserves   int64           // for the return, if the tie is a loan
+	shares     bool            // the tie is a shared loan
 	slots      []int           // that it uses, if it is wide and they are known
 	loanWait   *ledger.Wait    // its request's, while any key is on loan
 	long       bool            // it runs on a thread of its own; set only with loanWait

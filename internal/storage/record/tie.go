@@ -12,7 +12,11 @@ import (
 //
 // The record is of KindChanges, with hasTie set in its kind. It needs format level 4.
 
-const hasTie = 0x20
+const (
+	hasTie = 0x20
+	// hasShared is set in the role of a debt that has a shared loan. That needs format level 5.
+	hasShared = 0x80
+)
 
 // Role is the part that a record plays in a transaction.
 type Role uint8
@@ -35,6 +39,11 @@ type Attempt struct {
 	Recovery BranchID
 }
 
+// HasHomeOf reports whether two attempts were begun by one home, in one epoch.
+func (a Attempt) HasHomeOf(b Attempt) bool {
+	return a.Home == b.Home && a.Epoch == b.Epoch && a.Recovery == b.Recovery
+}
+
 // Loan locks some of a partition's keys for an attempt. Its name is the attempt and the index, since a repeated request
 // can open a second loan for one attempt.
 type Loan struct {
@@ -42,6 +51,13 @@ type Loan struct {
 	Index   Index  // of its record, which does not store it
 	Age     uint64 // lower for a transaction that began earlier
 	Keys    [][]byte
+}
+
+// LoanName is a loan in some lender's log. Its zero value is none.
+type LoanName struct {
+	_       struct{} `cbor:",toarray"`
+	Attempt uint64   // its ID
+	Index   Index
 }
 
 // Share is one lender's part of a debt.
@@ -52,6 +68,9 @@ type Share struct {
 	Changes []byte
 	// Recovery is the LastLoss of the lender's log.
 	Recovery BranchID
+	// Shared says that other loans may have the same keys. The lender then takes the changes only once After has ended.
+	Shared bool     `cbor:",omitempty"`
+	After  LoanName `cbor:",omitzero"`
 }
 
 // Debt is what a commit owes its lenders.
@@ -63,6 +82,11 @@ type Debt struct {
 	// HomeChanged says that the record has changes of its own.
 	HomeChanged bool
 	Shares      []Share
+}
+
+// IsShared reports whether any of its loans is.
+func (d *Debt) IsShared() bool {
+	return slices.ContainsFunc(d.Shares, func(s Share) bool { return s.Shared })
 }
 
 // Changed lists the partitions in which the transaction changes keys, in order.
@@ -93,10 +117,12 @@ type Return struct {
 //	Commits  | attempt | (lender | recovery | epoch | loan | changes)… |
 //	Returns  | attempt | loan | commit | changed partition… |
 //	Settles  | index of a commit… |
+//
+// With hasShared, each lender's changes are followed by 0, or if its loan is shared by | 1 | the loan that it is after |.
 type Tie []byte
 
 // Role says which of its decoders to call.
-func (t Tie) Role() Role { return Role(t[0]) }
+func (t Tie) Role() Role { return Role(t[0] &^ hasShared) }
 
 // Append appends | home | recovery | epoch | id |.
 func (a Attempt) Append(b []byte) []byte {
@@ -107,6 +133,12 @@ func (a Attempt) Append(b []byte) []byte {
 func (f *Fields) Attempt() Attempt {
 	return Attempt{Home: PartitionID(f.Number()), Recovery: BranchID(f.Number()), Epoch: Epoch(f.Number()), ID: f.Number()}
 }
+
+// Append appends | attempt | index |.
+func (n LoanName) Append(b []byte) []byte { return AppendNumbers(b, n.Attempt, uint64(n.Index)) }
+
+// LoanName undoes LoanName.Append.
+func (f *Fields) LoanName() LoanName { return LoanName{Attempt: f.Number(), Index: Index(f.Number())} }
 
 // Tie encodes the loan.
 func (l *Loan) Tie() Tie {
@@ -119,9 +151,17 @@ func (l *Loan) Tie() Tie {
 
 // Tie encodes the debt.
 func (d *Debt) Tie() Tie {
-	b := d.Attempt.Append(startTie(Commits))
+	b, shared := d.Attempt.Append(startTie(Commits)), d.IsShared()
+	if shared {
+		b[0] |= hasShared
+	}
 	for _, s := range d.Shares {
 		b = appendInParts(AppendNumbers(b, uint64(s.Lender), uint64(s.Recovery), uint64(s.Epoch), uint64(s.Loan), uint64(len(s.Changes))), s.Changes)
+		if s.Shared {
+			b = s.After.Append(AppendNumbers(b, 1))
+		} else if shared {
+			b = AppendNumbers(b, 0)
+		}
 	}
 	return b
 }
@@ -159,7 +199,8 @@ func (f *Fields) loan(i Index) Loan {
 
 // Debt decodes the tie of record i, which Commits, and shares its memory.
 func (r Record) Debt(i Index) Debt {
-	d := (&Fields{Rest: r.Tie()[1:]}).debt()
+	tie := r.Tie()
+	d := (&Fields{Rest: tie[1:]}).debt(tie[0]&hasShared != 0)
 	d.Index, d.TimeMs, d.HomeChanged = i, r.TimeMs(), len(r.Body()) > 0
 	if r.HasOutcome() {
 		d.Request = r.Outcome().ID
@@ -167,12 +208,14 @@ func (r Record) Debt(i Index) Debt {
 	return d
 }
 
-func (f *Fields) debt() Debt {
+func (f *Fields) debt(shared bool) Debt {
 	d := Debt{Attempt: f.Attempt()}
 	for len(f.Rest) > 0 {
-		d.Shares = append(d.Shares, Share{
-			Lender: PartitionID(f.Number()), Recovery: BranchID(f.Number()), Epoch: Epoch(f.Number()), Loan: Index(f.Number()), Changes: f.Element(),
-		})
+		s := Share{Lender: PartitionID(f.Number()), Recovery: BranchID(f.Number()), Epoch: Epoch(f.Number()), Loan: Index(f.Number()), Changes: f.Element()}
+		if shared && f.Number() == 1 {
+			s.Shared, s.After = true, f.LoanName()
+		}
+		d.Shares = append(d.Shares, s)
 	}
 	return d
 }
@@ -204,11 +247,11 @@ func (t Tie) Valid() bool {
 		return false
 	}
 	f := Fields{Rest: t[1:]}
-	switch t.Role() {
+	switch Role(t[0]) {
 	case Lends:
 		f.loan(0)
-	case Commits:
-		f.debt()
+	case Commits, Commits | hasShared:
+		f.debt(t[0]&hasShared != 0)
 	case Returns:
 		f.loanReturn()
 	case Settles:

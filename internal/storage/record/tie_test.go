@@ -19,7 +19,10 @@ func TestALedgerFollowsTies(t *testing.T) {
 	attempt := Attempt{Home: 4, Epoch: 2, ID: 1 << 63}
 	changes := (&Change{Op: Delete, Key: []byte("k")}).Append(nil)
 	loan := Loan{Attempt: attempt, Index: 1, Age: 5, Keys: [][]byte{[]byte("a"), []byte("b")}}
-	debt := Debt{Attempt: attempt, Index: 2, TimeMs: 77, Request: 9, HomeChanged: true, Shares: []Share{{7, 1, 30, nil, 6}, {1, 1, 31, changes, 0}}}
+	debt := Debt{Attempt: attempt, Index: 2, TimeMs: 77, Request: 9, HomeChanged: true, Shares: []Share{
+		{Lender: 7, Epoch: 1, Loan: 30, Recovery: 6},
+		{Lender: 1, Epoch: 1, Loan: 31, Changes: changes, Shared: true, After: LoanName{Attempt: 8, Index: 29}},
+	}}
 	back := Return{Attempt: attempt, Loan: 1, Commit: 2, Changed: []PartitionID{1, 4}}
 	if got := debt.Changed(); !reflect.DeepEqual(got, back.Changed) || !reflect.DeepEqual(back.Tie().Return(), back) {
 		t.Fatalf("changed %v, return %v", got, back.Tie().Return())

@@ -10,7 +10,7 @@ import (
 // heldRecheckMs is how long the sweep leaves a due key alone that is on loan.
 const heldRecheckMs = 20
 
-// Held has the keys that are on loan, and the index of each one's loan.
+// Held has the keys that are on loan, and the index of each one's oldest loan.
 type Held map[string]record.Index
 
 // Newest returns the last of the loans up to an index, or 0.
@@ -53,6 +53,20 @@ func (tx *Tx) putsOff(s *Store, key []byte) bool {
 	p.segment.note(p.index, tx.now+heldRecheckMs)
 	s.putOffUntil = max(s.putOffUntil, tx.now+heldRecheckMs)
 	return true
+}
+
+// MayShare reports whether some keys' values take at most so many bytes, and nothing of them is due. They may be on loan.
+func (tx *Tx) MayShare(keys [][]byte, bytes int) bool {
+	for _, key := range keys {
+		p := tx.store.find(key)
+		v := p.value()
+		v.mem = &tx.store.memory
+		if v.AboutBytes() > bytes || isDue(v.deadline, tx.now) || isDue(tx.store.deadlinesOf(p, key).deadline, tx.now) {
+			return false
+		}
+		bytes -= v.EncodedBytes()
+	}
+	return bytes >= 0
 }
 
 // AppendValue appends the changes that would make a key, if it exists.

@@ -98,7 +98,7 @@ var _ = area([]bug{
 	{
 		name: "return-drops-its-changes", test: "front/gateway.TestTransactionsScriptsAndCommandsCrossSlots",
 		family: "transactions", symptom: "P10 whole",
-		edits: []edit{{"front/across/lender.go", "t.Tx.Enact(k.changes)", "t.Tx.Enact(nil)"}},
+		edits: []edit{{"front/across/sharing.go", "tx.Enact(k.changes)", "tx.Enact(nil)"}},
 	},
 	// A new active locks the keys of the loans in its log.
 	{
@@ -110,7 +110,7 @@ var _ = area([]bug{
 	{
 		name:   "lender-drops-some-shares",
 		family: "transactions", symptom: "P10 whole",
-		edits: []edit{{"front/across/lender.go", "if err := t.Tx.Enact(k.changes); err != nil {", "if k.Host.Random()%20 == 0 {\nk.changes = nil\n}\nif err := t.Tx.Enact(k.changes); err != nil {"}},
+		edits: []edit{{"front/across/lender.go", "if err := k.enact(t.Tx); err != nil {", "if k.Host.Random()%20 == 0 {\nk.changes = nil\n}\nif err := k.enact(t.Tx); err != nil {"}},
 	},
 	// A snapshot has the loans and debts.
 	{
