@@ -24,6 +24,7 @@ type notes struct {
 	Role         role
 	Crosses      bool // it is atomic across groups, or a part of such a call
 	Forwardable  bool // by a node, whatever its connection sent later
+	Run          int  // the name of the calls with which it may have been bundled, or 0
 	FollowsDoubt bool // so its gateway may have started it late
 }
 

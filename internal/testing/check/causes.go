@@ -38,7 +38,7 @@ func (k *checker) openInquests(calls []*call) {
 // testify is given every call, with each partition that it needs.
 func (k *checker) testify(c *call, partition int) {
 	saved := c.Answered() && slices.Contains([]string{"INCR", "APPEND", "HSET", "LPUSH", "RPUSH", "SADD", "ZADD", "XADD"}, c.args()[0])
-	ties := c.Crosses || c.Kind == KindPublish || flushes(c)
+	ties := c.Crosses || c.Run != 0 || c.Kind == KindPublish || flushes(c)
 	for _, q := range k.gateways.inquests {
 		if q.Serial == c.Serial {
 			q.needs = append(q.needs, partition)

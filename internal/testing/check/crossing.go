@@ -38,6 +38,7 @@ type crossing struct {
 	shown, missing string // the marks of a part that is in a stream, and of one that is surely not
 	// It has changed all of the surely partitions, and none but the perhaps.
 	surely, perhaps []int
+	run             *run // or nil
 }
 
 func newCrossings() crossings {

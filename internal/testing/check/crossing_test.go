@@ -28,6 +28,7 @@ func alone(conn int, ms, took int64, command string, reply any) check.Event {
 }
 
 // twoStreams completes a record. Each change is "key value", perhaps with a transaction's name and partitions, and they are delivered in order, long after the calls.
+// A + behind the value says that its transaction goes on.
 func twoStreams(log string, events ...check.Event) []check.Event {
 	accept := ""
 	if strings.Contains(log, " in ") {
@@ -37,13 +38,21 @@ func twoStreams(log string, events ...check.Event) []check.Event {
 		events = append(events, callAt("y", 20+20*p, fmt.Sprint("CHANGES.OPEN ", p, " START", accept), opened(1, 0, []any{branch1, int64(0)})))
 	}
 	var seqs [2]int64
+	var begun []any
 	for i, change := range strings.FieldsFunc(log, func(r rune) bool { return r == ',' }) {
 		words := strings.Fields(change)
-		key, value := words[0], words[1]
+		key := words[0]
+		value, goesOn := strings.CutSuffix(words[1], "+")
 		p := check.PartitionOf(check.Tag(key), 2)
 		seqs[p]++
 		batch := changes(branch1, seqs[p], "put", key, value, 0, 5)
 		batch[0].([]any)[0] = int64(p)
+		if goesOn {
+			begun = append(begun, batch[0].([]any)[4].([]any)[0])
+			begun[len(begun)-1].([]any)[7] = int64(0)
+			continue
+		}
+		batch[0].([]any)[4], begun = append(begun, batch[0].([]any)[4].([]any)...), nil
 		if len(words) > 2 {
 			name := []any{strings.Repeat(words[2], 16)}
 			for _, digit := range words[4] {

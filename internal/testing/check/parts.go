@@ -57,7 +57,7 @@ func (k *checker) noteSightings(p *partition, marks []shownPart) {
 
 // checkParts requires that a consumer which accepts parts can put each crossing together.
 func (k *checker) checkParts() {
-	names, taken := map[int]*Part{}, map[string]bool{}
+	names, taken := map[int]*Part{}, map[string]*crossing{}
 	within := func(some, all []int) bool {
 		return !slices.ContainsFunc(some, func(p int) bool { return !slices.Contains(all, p) })
 	}
@@ -69,16 +69,16 @@ func (k *checker) checkParts() {
 			continue
 		case s.name == nil:
 			why = "is not named"
-		case !within(x.surely, s.name.Partitions) || !within(s.name.Partitions, x.perhaps):
+		case !within(x.surely, s.name.Partitions) || !within(s.name.Partitions, x.perhaps) && !x.run.isShared():
 			why = "lists the wrong partitions"
 		case first != nil && (first.ID != s.name.ID || !slices.Equal(first.Partitions, s.name.Partitions)):
 			why = "is named otherwise in another stream"
-		case first == nil && taken[s.name.ID]:
+		case first == nil && taken[s.name.ID] != nil && (x.run == nil || taken[s.name.ID].run != x.run):
 			why = "has the name of another"
 		case s.crowded:
 			why = "shares its event with another"
 		default:
-			names[s.crossing], taken[s.name.ID] = s.name, true
+			names[s.crossing], taken[s.name.ID] = s.name, x
 			continue
 		}
 		k.violate(RuleParts, "partition %d: the transaction at %d %s", s.partition, s.seq, why).by(k.recall(s.crossing), k.recall(s.read))

@@ -84,7 +84,7 @@ type Event struct {
 	// Idle says that the caller let the reply wait, so Got does not time the node.
 	Idle bool `json:"idle,omitempty"`
 
-	// Atomic says that even a bare read across slots must be, since the format level and its pipeline allow it.
+	// Atomic says that a bare command across slots must be, since the format level and its pipeline allow it.
 	Atomic bool `json:"atomic,omitempty"`
 
 	// Draining says that a fault is a gateway's orderly stop.

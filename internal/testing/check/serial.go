@@ -99,8 +99,9 @@ func (g *precedence) addGroup(p *partition, tag string, keys []string) map[strin
 		state = s.appliedTo(state)
 		g.addStep(p, s, writers[s.seq], keys, state, versions)
 	}
+	runs := writingRuns{}
 	for _, c := range p.groups[tag] {
-		if c.Fate != answered {
+		if runs.followsWrite(c) || c.Fate != answered {
 			continue
 		}
 		byKey := commandsByKey(c)

@@ -18,6 +18,7 @@ func (k *checker) sort(c *call) {
 	k.noteTimedKeys(c)
 	k.noteNamed(c)
 	k.noteTurn(c)
+	k.noteRun(c)
 	switch {
 	case isStreamCall(c):
 		k.checkTimely(c)

@@ -2,7 +2,7 @@ package check
 
 import "slices"
 
-// A gateway may run a command such as MGET as one part for each slot. So the checker takes such a call apart, and judges
+// At format level 4, a gateway may run a command such as MGET as one part for each slot. So the checker takes such a call apart, and judges
 // each part as a transaction. If the call had to be atomic, the parts are then put together as a crossing's are.
 
 // anyReply stands for a part's share of a sum, where the sum does not give it away.
@@ -16,15 +16,11 @@ func spansSlots(c *call) bool {
 	return c.Relayed && single[name] != "" && (len(c.args()) > 2 || single[name] != name)
 }
 
-// readsAcrossSlots reports whether a call is a bare read, which may be a crossing even where it need not be.
-func readsAcrossSlots(c *call) bool {
-	return spansSlots(c) && (c.args()[0] == "MGET" || c.args()[0] == "EXISTS")
-}
-
 // markedParts is called once for each such call.
 func (k *checker) markedParts(c *call) []*call {
 	if c.Crosses = c.Atomic; c.Crosses {
-		k.crossings.all[c.Serial] = &crossing{}
+		k.report.Crossings++
+		k.crossings.all[c.Serial] = &crossing{run: k.gateways.runs[c.conn]}
 	}
 	parts := k.takeApart(c)
 	for _, part := range parts {

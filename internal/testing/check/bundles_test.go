@@ -1,0 +1,54 @@
+package check_test
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"example.com/baton/internal/testing/check"
+)
+
+func TestBareCommandsAndTheirBundles(t *testing.T) {
+	bare := func(conn int, ms, took int64, command string, reply any) check.Event {
+		return with(alone(conn, ms, took, command, reply), func(e *check.Event) { e.Atomic = true })
+	}
+	plain := func(ms int64, mark string) check.Event {
+		return with(alone(1, ms, 500, "SET a "+mark, "OK"), func(e *check.Event) { e.Mark = mark })
+	}
+	first, second := bare(1, 100, 500, "MSET a <1> b <2>", "OK"), bare(1, 100, 500, "MSET a <3> b <4>", "OK")
+	rival := bare(2, 100, 500, "MSET a <3> b <4>", "OK")
+	doubt := bare(1, 100, 1000, "MSET a <1> b <2>", check.Error{Text: "UNKNOWN outcome"})
+	const one, apart, together = "a <1>, b <2>", "a <1>, a <3>, b <2>, b <4>", "a <1>+, a <3>, b <2>+, b <4>"
+	for name, c := range map[string]struct {
+		log    string
+		events []check.Event
+		want   []check.Rule
+	}{
+		"it is whole":            {one, []check.Event{first, bare(2, 200, 10, "MGET a b", []any{"<1>", "<2>"})}, nil},
+		"a read sees half":       {one, []check.Event{first, bare(2, 200, 10, "MGET a b", []any{"<1>", nil})}, []check.Rule{check.RuleSerial}},
+		"two are mixed":          {"a <1>, a <3>, b <4>, b <2>", []check.Event{first, rival}, []check.Rule{check.RuleSerial}},
+		"one in doubt is torn":   {"a <1>", []check.Event{doubt}, []check.Rule{check.RuleWhole}},
+		"a pipeline runs singly": {apart, []check.Event{first, second}, nil},
+		"it runs as a bundle":    {together, []check.Event{first, second}, nil},
+		"a read is amid it":      {together, []check.Event{first, bare(1, 100, 500, "MGET a b", []any{"<1>", "<2>"}), second}, nil},
+		"a plain write joins":    {"a <1>+, a <3>, b <2>", []check.Event{first, plain(100, "<3>")}, nil},
+		"that read is stale": {
+			together, []check.Event{first, bare(1, 100, 500, "MGET a b", []any{nil, nil}), second}, []check.Rule{check.RulePipeline},
+		},
+		"a stranger sees amid it": {
+			together, []check.Event{first, second, alone(2, 200, 10, "GET a", "<1>")}, []check.Rule{check.RuleStreamed},
+		},
+		"its order is wrong":        {"a <3>+, a <1>, b <4>+, b <2>", []check.Event{first, second}, []check.Rule{check.RuleStreamed, check.RulePipeline}},
+		"two connections share one": {together, []check.Event{first, rival}, []check.Rule{check.RuleStreamed}},
+		"no bare command leads one": {
+			"a <5>+, a <3>, a <1>, b <2>", []check.Event{plain(50, "<5>"), plain(50, "<3>"), first}, []check.Rule{check.RulePipeline},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			report := checkBothWays(t, twoStreams(c.log, c.events...))
+			if got := slices.Sorted(maps.Keys(report.Counts)); !slices.Equal(got, c.want) {
+				t.Errorf("want %q, got:\n%v", c.want, report)
+			}
+		})
+	}
+}
