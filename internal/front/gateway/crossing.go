@@ -26,28 +26,48 @@ var errTooManyPartitions = fmt.Sprintf("CROSSSLOT The keys of a transaction, scr
 
 // span is where a crossing's keys are.
 type span struct {
-	partitions []int
+	partitions []int // in order
 	slots      []int // the first few
 }
 
-// add reports whether the span is still within its limit.
-func (s *span) add(slot int, settings *partmap.Settings) bool {
-	if p := int(settings.PartitionOf(slot)); !slices.Contains(s.partitions, p) {
-		s.partitions = append(s.partitions, p)
+func (s *span) add(slot int, settings *partmap.Settings) {
+	s.addPartition(int(settings.PartitionOf(slot)))
+	s.addCandidate(slot)
+}
+
+func (s *span) addPartition(p int) {
+	if i, has := slices.BinarySearch(s.partitions, p); !has {
+		s.partitions = slices.Insert(s.partitions, i, p)
 	}
+}
+
+func (s *span) addCandidate(slot int) {
 	if len(s.slots) < maxCandidates && !slices.Contains(s.slots, slot) {
 		s.slots = append(s.slots, slot)
 	}
-	return len(s.partitions) <= once.MaxPartitions
 }
 
-func (s *span) has(partition int) bool { return slices.Contains(s.partitions, partition) }
+func (s *span) merge(other *span) {
+	for _, p := range other.partitions {
+		s.addPartition(p)
+	}
+	for _, slot := range other.slots {
+		s.addCandidate(slot)
+	}
+}
+
+func (s *span) has(partition int) bool {
+	_, has := slices.BinarySearch(s.partitions, partition)
+	return has
+}
 
 // crossing is one that has started.
 type crossing struct {
 	span
 	account   *account
 	request   *request // nil once that has been given up on, or is over
+	bare      bool     // it is a bare command (spread.go), or begins with one
+	leads     bool     // the commands behind it may join it (bundle.go)
 	inDoubt   bool     // it has been given up on, and may still run
 	rehomed   bool
 	takenBack bool // or that has been tried
@@ -96,24 +116,24 @@ func (c *client) spanOf(st *step) (s span, why string) {
 		if slot >= partmap.Slots {
 			return s, command.ErrTextCrossSlot
 		}
-		if slot >= 0 && !s.add(slot, &a.settings) {
-			return s, errTooManyPartitions
+		if slot >= 0 {
+			s.add(slot, &a.settings)
 		}
 	}
-	if st.slot < 0 && st.badKeys != command.ErrTextCrossSlot {
-		return s, ""
-	}
-	for key := range st.spec.Keys(st.args) {
-		if !s.add(resp.Slot(key), &a.settings) {
-			return s, errTooManyPartitions
+	if st.slot >= 0 || st.badKeys == command.ErrTextCrossSlot {
+		for key := range st.spec.Keys(st.args) {
+			s.add(resp.Slot(key), &a.settings)
 		}
+	}
+	if len(s.partitions) > once.MaxPartitions && !c.isBareCrossing(st) {
+		return s, errTooManyPartitions
 	}
 	return s, ""
 }
 
 // orderAroundCrossings gives the verdict on a command that is a crossing, or may have to wait for one.
 func (c *client) orderAroundCrossings(st *step) verdict {
-	crosses := c.crosses(st)
+	crosses := st.joins || c.crosses(st)
 	switch {
 	case !crosses && len(c.crossings) == 0:
 		return starts
@@ -194,10 +214,14 @@ func (c *client) reaches(st *step, s *span) bool {
 	return false
 }
 
-// lastOn returns the client's last unanswered request that may be of a span's partitions, or of any.
+// lastOn returns the client's last unanswered request that may be of a span's partitions, or of any. It leaves out an open bundle.
 func (c *client) lastOn(s *span, anywhere bool) (last *request) {
-	for r := c.head; r != nil; r = r.next {
-		if !r.done && (anywhere || r.queue == nil || s.has(r.queue.partition)) {
+	var end *request
+	if c.bundle != nil {
+		end = c.bundle.members[0]
+	}
+	for r := c.head; r != end; r = r.next {
+		if !r.done && (anywhere || r.queue == nil && !r.follows || r.queue != nil && s.has(r.queue.partition)) {
 			last = r
 		}
 	}
@@ -220,13 +244,10 @@ func (c *client) doubtsOn(s *span) bool {
 }
 
 // cross starts a request as a crossing, or else drops it and writes an error.
-func (c *client) cross(r *request, s span) {
-	w := c.worker
-	home := w.heat.hottest(s.slots)
-	for _, slot := range s.slots {
-		w.heat.add(slot, 1)
-	}
-	r.crossing = &crossing{span: s, account: c.account, request: r}
+func (c *client) cross(r *request, x *crossing) {
+	home := c.worker.heat.choose(x.slots)
+	c.worker.heat.name(x.slots)
+	r.crossing, x.account, x.request = x, c.account, r
 	if r.verb == once.Read && r.mayPublish {
 		r.verb, r.onlyReads = once.Write, true
 	}
@@ -235,9 +256,18 @@ func (c *client) cross(r *request, s span) {
 
 // startCrossing ends start for a crossing.
 func (c *client) startCrossing(r *request, home int) {
-	c.crossings = append(c.crossings, r.crossing)
 	c.worker.counts.crossings.Add(1)
 	c.await(r)
+	c.allowForTurns(r)
+	if r.crossing.leads {
+		c.openBundle(r, home)
+	} else {
+		c.sendCrossing(r, home)
+	}
+}
+
+func (c *client) sendCrossing(r *request, home int) {
+	c.crossings = append(c.crossings, r.crossing)
 	c.account.addCrossing(r, home)
 }
 
@@ -266,7 +296,7 @@ func (c *client) execAcross(st *step) {
 			r.buf = append(w.Buf, r.buf...)
 		}
 		r.addCommand(execCommand)
-		c.cross(r, s)
+		c.cross(r, &crossing{span: s})
 	}
 }
 
@@ -278,7 +308,8 @@ func (c *client) forwardAcross(st *step) {
 		c.refuse(why)
 	} else if r := c.requestFor(st); r != nil {
 		c.noteBareCrossing(st)
-		c.cross(r, s)
+		bare := c.isBareCrossing(st)
+		c.cross(r, &crossing{span: s, bare: bare, leads: bare && c.leadsBundle(st, &s)})
 	}
 }
 

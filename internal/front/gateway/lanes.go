@@ -1,11 +1,6 @@
 package gateway
 
-import (
-	"slices"
-
-	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/platform/host"
-)
+import "example.com/baton/internal/platform/host"
 
 // A crossing waits for other partitions, so it must not stand in its home's queue, where others would wait with it. It
 // takes a lane instead: a queue of the same partition with an id of its own, and one write in flight at a time. So a lane
@@ -136,33 +131,4 @@ func (q *queue) withLanes(yield func(*queue) bool) {
 	for more, i := yield(q), 0; more && i < len(q.lanes.all); i++ {
 		more = yield(q.lanes.all[i])
 	}
-}
-
-// heat tells which slots a worker's crossings have lately named most. The hottest of a crossing's is its home, since a
-// home locks none of its own keys.
-type heat struct {
-	bySlot [partmap.Slots]uint16
-	named  int // since they last cooled
-}
-
-const (
-	// coolAfter is how many namings halve the heat of all slots.
-	coolAfter = 4096
-	// claimedHeat is added to that of a slot which has asked to be the home.
-	claimedHeat = coolAfter
-)
-
-func (h *heat) add(slot, amount int) {
-	h.bySlot[slot] = uint16(min(int(h.bySlot[slot])+amount, 1<<16-1))
-	if h.named++; h.named == coolAfter {
-		for i := range h.bySlot {
-			h.bySlot[i] /= 2
-		}
-		h.named = 0
-	}
-}
-
-// hottest prefers the first of equals.
-func (h *heat) hottest(slots []int) int {
-	return slices.MaxFunc(slots, func(a, b int) int { return int(h.bySlot[a]) - int(h.bySlot[b]) })
 }

@@ -34,9 +34,16 @@ func (q *queue) silent() bool {
 	return q.late || q.head != nil && q.account.now.Sub(max(q.answeredAt, q.head.queuedAt)) >= q.account.cfg.Timeout/4
 }
 
+// isOut reports whether a partition leaves even the gateway's own probes unanswered, or has let a request time out.
+func (q *queue) isOut() bool { return !q.diskFull && (q.late || q.silent() && q.head.client == nil) }
+
 // lacksLender reports whether a home answers, while another of a span's partitions does not.
 func (q *queue) lacksLender(s *span) bool {
-	return !q.silent() && slices.ContainsFunc(s.partitions, func(p int) bool { return q.account.queues[p].silent() })
+	return !q.silent() && q.account.anySilent(s)
+}
+
+func (a *account) anySilent(s *span) bool {
+	return slices.ContainsFunc(s.partitions, func(p int) bool { return a.queues[p].silent() })
 }
 
 // opensRoute reports whether a crossing would be the first on one of only a few routes. It passes no window, which
@@ -76,7 +83,7 @@ func (c *client) crossingDestination(st *step, bytes int, writes bool) (*queue, 
 		return nil, nil, requestBytes + bytes
 	}
 	w := c.worker
-	slot := w.heat.hottest(s.slots)
+	slot := w.heat.choose(s.slots)
 	home, weight := c.account.queueFor(slot), w.weighCrossing(&s, kindOf(slot, writes), bytes)
 	win, all, mailing := home.crossingWindow(), c.account.windowOfAll(), home.mailWindowFor(0, nil)
 	switch {
@@ -127,6 +134,14 @@ func (q *queue) loadCrossing(r *request) {
 	}
 }
 
+// allowForTurns is given a crossing that starts. It needs several saves and perhaps a turn, so it gets more than the least
+// time if its client's earlier commands have used up the rest. If one of those has failed, the outage may well go on.
+func (c *client) allowForTurns(r *request) {
+	if c.failedAt < c.held.began {
+		r.due = max(r.due, c.answeredAt.Add(c.worker.answerTime()))
+	}
+}
+
 // lastCall is when a crossing that writes is refused, if it can be. One that began late gets at least half of its time.
 func (r *request) lastCall() host.Instant {
 	if r.crossing == nil || r.client == nil || !r.writes() {
@@ -139,16 +154,17 @@ func (r *request) lastCall() host.Instant {
 	return due.Add(-min(kept, due.Sub(r.queuedAt)/2))
 }
 
-// takeBackAt is when one that writes is taken back, and sent no more.
+// takeBackAt is when one that writes is taken back, and sent no more. A bare one is not sent to a home that is out: in
+// doubt there, it would hold up its client's commands on its healthy partitions too.
 func (r *request) takeBackAt() host.Instant {
 	lastCall := r.lastCall()
 	if lastCall == host.Never {
 		return lastCall
 	}
-	if r.crossing.takenBack {
+	a, due := r.crossing.account, r.client.dueOf(r)
+	if r.crossing.takenBack || r.crossing.bare && r.number == 0 && a.queues[r.queue.partition].isOut() {
 		return 0
 	}
-	a, due := r.crossing.account, r.client.dueOf(r)
 	var save time.Duration
 	for _, p := range r.crossing.partitions {
 		save = max(save, a.queues[p].saveTime())

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 
+	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
@@ -14,18 +15,27 @@ const (
 	errReplyTooLong  = "ERR the reply would be larger than 64 MiB"
 )
 
-// A read such as MGET is a crossing like any other, if it can be. Otherwise it is spread: it runs as one request
-// for each slot. That is so in a node that forwards, beside a node of v0.4.0, whose transactions make
-// values travel and take no turns, and past these limits or that on partitions.
+// A bare command is one such as MSET, DEL or MGET, which treats each of its keys by itself, outside a transaction. It is a
+// crossing like any other, but may have any number of partitions, and takes others along (bundle.go).
 //
-// A write such as DEL is always spread. As crossings, those of the same keys would take two syncs each, one at a time.
+// Before format level 5, transactions share no loans, so writes of the same keys would take two syncs each, one at a time.
+// There a bare write is spread: it runs as one request for each slot. So is a read beside a node of v0.4.0, whose
+// transactions make values travel and take no turns, and past these limits or that on partitions.
 const maxAtomicKeys, maxAtomicBytes = 16 << 10, 16 << 20
 
 // spreads reports whether a command's keys are in several slots, and it treats each by itself.
 func (st *step) spreads() bool { return st.badKeys == command.ErrTextCrossSlot && st.spec.Stride() > 0 }
 
-// mustSpread reports whether such a command cannot be a crossing.
+// isBareCrossing reports whether a command is bare, and atomic whatever its size.
+func (c *client) isBareCrossing(st *step) bool {
+	return st.spreads() && !c.multi.Open() && c.mayCross() && c.account.level > format.Level5 // so never, until nodes share loans
+}
+
+// mustSpread reports whether a bare command cannot be a crossing.
 func (c *client) mustSpread(st *step) bool {
+	if c.isBareCrossing(st) {
+		return false
+	}
 	if st.spec.Write || len(st.args)-1 > maxAtomicKeys || len(st.text) > maxAtomicBytes || c.hasCrossedForLong() || c.account.hasOldNode() {
 		return true
 	}

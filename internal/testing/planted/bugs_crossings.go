@@ -9,7 +9,7 @@ var _ = area([]bug{
 	},
 	{
 		name: "crossing-passes-a-command", family: "transactions", symptom: "P6 pipeline",
-		edits: []edit{{"front/gateway/crossing.go", "|| s.has(r.queue.partition))", "|| false)"}},
+		edits: []edit{{"front/gateway/crossing.go", "r.queue != nil && s.has(r.queue.partition))", "false)"}},
 	},
 	{
 		name: "command-passes-a-crossing-in-doubt", test: "front/gateway.TestACrossingInDoubtDoesNotLandAfterLaterCommands",
