@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.com/baton/internal/testing/testcluster"
+	"example.com/baton/internal/testing/testcluster/wire"
 )
 
 const savedFiles = "../internal/front/rdb/testdata/"
@@ -35,9 +36,11 @@ func TestImportFromFiles(t *testing.T) {
 		t.Fatalf("%d keys were loaded beside a damaged file", n)
 	}
 
+	app := wire.Dial(t, succeeds(d.StartGateway(d.ctx))(t).Addr, 2)
 	for file, lacking := range map[string]string{"redis-6.2": "", "redis-7.0": "", "redis-8.8": "array module stream", "valkey-9.1": ""} {
 		path := savedFiles + file + ".rdb"
-		_, err := d.RunCLI(d.ctx, "import", "--replace", path)
+		succeeds(app.Do("FLUSHALL"))(t)
+		_, err := d.RunCLI(d.ctx, "import", path)
 		differences, _ := d.RunCLI(d.ctx, "import", "--verify", path)
 		if lacking != "" {
 			saying(t, err, "that Baton cannot hold, as listed above")
@@ -56,10 +59,11 @@ func TestImportFromFiles(t *testing.T) {
 			t.Errorf("%s: the list ends with %q, and the databases are %v", file, got, d.status().Databases)
 		}
 	}
-	d.refuses("pass --replace", "import", savedFiles+"valkey-9.1.rdb")
+	d.refuses("run FLUSHALL", "import", savedFiles+"valkey-9.1.rdb")
 
 	// Verifying must notice each kind of difference.
-	_, _ = d.RunCLI(d.ctx, "import", "--replace", savedFiles+"valkey-9.1.rdb")
+	succeeds(app.Do("FLUSHALL"))(t)
+	_, _ = d.RunCLI(d.ctx, "import", savedFiles+"valkey-9.1.rdb")
 	spoilers := map[string][]any{
 		`"extra": it is only in Baton`:             {"SET", "extra", 1},
 		`"1": it is missing from Baton`:            {"DEL", "1"},

@@ -87,7 +87,8 @@ func (m *move) target() source {
 func (m *move) cutOver(s source) (back []string) {
 	m.t.Helper()
 	m.lock(s.client)
-	m.says("is sealed", "import", "--replace", "--seal", "--until", "now", s.url)
+	m.do(m.baton(0), "FLUSHALL")
+	m.says("is sealed", "import", "--seal", "--until", "now", s.url)
 	return untilNow(wayBack("back", s.url))
 }
 
@@ -100,7 +101,7 @@ func TestTheWayBackNeedsASealOrAnEmptyRedis(t *testing.T) {
 	m.refuses("has no seal", back...)
 	m.refuses("a user of its own", "import", "--verify", "--seal", "redis://"+s.Addr)
 	m.refuses(`"default" may write`, seal...)
-	m.refuses(`"default" may write`, "import", "--replace", "--seal", "--until", "now", s.url)
+	m.refuses(`"default" may write`, "import", "--seal", "--until", "now", s.url)
 	m.refuses(`"default" may write`, fillBack("back", s.url)...)
 	m.lock(s.client)
 	m.refuses(`it has keys, such as "cart"`, fillBack("back", s.url)...)
@@ -149,7 +150,7 @@ func TestAnImportSealsNothingIfOthersWroteToTheCluster(t *testing.T) {
 	for _, write := range []string{"SET order 1", "RPUSH jobs b", "DEL cart"} {
 		s := m.source()
 		m.do(s.client, "RPUSH jobs a", "SET cart 1")
-		importing := m.importing(s, "--seal", "--replace")
+		importing := m.importing(s, "--seal")
 		importing.await("msg=following")
 		m.do(m.baton(0), write)
 		m.lock(s.client)

@@ -66,7 +66,8 @@ func TestAValueThatIsRefusedHalfwayReplacesNothing(t *testing.T) {
 		}
 	}
 	m.do(s.client, "RPUSH queue old")
-	importing := m.following([]string{"import", "--as-database", "1", "--replace", s.url})
+	m.do(app, "FLUSHDB")
+	importing := m.following([]string{"import", "--as-database", "1", s.url})
 	m.do(s.client, "SET part "+strings.Repeat("x", 2000), "RPUSH many"+strings.Repeat(" art", 20_000), "SORT many BY nosort GET p* STORE queue")
 	importing.fails("OOM")
 	wantOld("a copy")
@@ -98,6 +99,31 @@ func TestTheWayBackPatchesNoHyperLogLog(t *testing.T) {
 	m.wantSame("after the way back", m.contents(s.client), m.contents(app))
 }
 
+// replaceAsEarlierReleasesDid deletes a database's keys in the way of their `import --replace`.
+func (m *move) replaceAsEarlierReleasesDid(c *redis.Client) {
+	for _, key := range succeeds(c.Keys(m.ctx, "*").Result())(m.t) {
+		succeeds(c.TxPipelined(m.ctx, func(p redis.Pipeliner) error {
+			p.Do(m.ctx, "PEXPIREAT", key, int64(249_500_000_000_000))
+			return p.Del(m.ctx, key).Err()
+		}))(m.t)
+	}
+}
+
+func TestImportDeletesNoKeyThatTheClusterHad(t *testing.T) {
+	m := newMove(t)
+	s, app := m.source(), m.baton(2)
+	m.do(app, "SET cart last-copy")
+	m.do(s.client, "SET session 1") // as if it had been emptied, and written again
+	m.refuses("unknown flag", "import", "--replace", "--until", "now", s.url)
+	m.refuses("run FLUSHALL", "import", "--mirror", "--until", "now", s.url)
+	m.refuses("run FLUSHDB in database 2", "import", "--as-database", "2", "--until", "now", s.url)
+	if app.Get(m.ctx, "cart").Val() != "last-copy" || m.baton(0).DBSize(m.ctx).Val() != 0 {
+		t.Error("the cluster has changed")
+	}
+	m.do(app, "FLUSHALL")
+	m.says("loaded 1 key", "import", "--until", "now", s.url)
+}
+
 func TestTheWayBackCopiesNothingFromBeyondAnImport(t *testing.T) {
 	for _, database := range []int{0, 3} {
 		m := newMove(t)
@@ -109,34 +135,12 @@ func TestTheWayBackCopiesNothingFromBeyondAnImport(t *testing.T) {
 		m.cli(back...)
 		m.do(app, "RENAME {k}old {k}new")
 		m.fill(app, "{k}later", 100, 500_000) // more than the way back reads ahead
-		m.cli("import", "--replace", m.save(m.source()))
+		m.replaceAsEarlierReleasesDid(app)
 		m.refuses("import --replace", back...)
 		if m.dial(s.Addr, redisPassword, database).Exists(m.ctx, "{k}old", "{k}new").Val() != 1 {
 			t.Errorf("Redis has lost the list in database %d", database)
 		}
 	}
-}
-
-func TestImportReplacesNothingUntilItHasEverySnapshot(t *testing.T) {
-	m := newMove(t)
-	cluster, sharded := m.startRedisCluster(1, "--rdbcompression", "no")
-	app, last, replace := m.baton(0), cluster.Clients[2], []string{"import", "--replace", "--until", "now", "redis://baton@" + cluster.Servers[0].Addr}
-	m.fill(sharded, "new:", 600, 100_000)
-	m.fill(app, "old:", 100, 1)
-	old := m.contents(app)
-
-	m.do(last, "ACL SETUSER baton -psync")
-	m.refuses("NOPERM", replace...)
-	m.wantSame("after a refusal", old, m.contents(app))
-
-	m.do(last, "ACL SETUSER baton +psync", "CONFIG SET rdb-key-save-delay 500000")
-	importing := m.start(replace...)
-	importing.await("msg=loading")
-	m.wantSame("halfway through a snapshot", old, m.contents(app))
-	m.do(sharded, "APPEND new:1 y", "APPEND new:2 y", "APPEND new:3 y")
-	m.do(last, "CONFIG SET rdb-key-save-delay 0", "CLIENT KILL TYPE replica")
-	m.must(importing.wait())
-	m.wantSame("in the end", m.contents(cluster.Clients...), m.contents(app))
 }
 
 func TestImportRefusesTheBaseOfAnAppendOnlyFile(t *testing.T) {
@@ -148,127 +152,8 @@ func TestImportRefusesTheBaseOfAnAppendOnlyFile(t *testing.T) {
 	m.says("loaded 1 key", "import", saved)
 }
 
-func TestImportReplacesNothingWithASourceThatHasRestarted(t *testing.T) {
-	m := newMove(t)
-	s, app := m.source("--repl-diskless-sync-delay", "600"), m.baton(0)
-	m.do(s.client, "SET cart 1")
-	m.do(app, "SET cart 1")
-	importing := m.start("import", "--replace", "--until", "now", s.url)
-	m.awaitPSYNC(s.client)
-	s.Kill()
-	m.must(s.Restart(m.ctx))
-	m.do(s.client, "CONFIG SET repl-diskless-sync-delay 0")
-	importing.fails("has been restarted")
-	if app.Get(m.ctx, "cart").Val() != "1" {
-		t.Error("the last copy is gone")
-	}
-}
-
-func TestImportReplacesNothingWithASourceThatIsFlushedBeforeItsSnapshot(t *testing.T) {
-	m := newMove(t)
-	s, app := m.source("--repl-diskless-sync-delay", "600"), m.baton(0)
-	m.do(s.client, "SET cart 1")
-	m.do(app, "SET cart 1")
-	importing := m.start("import", "--replace", "--until", "now", s.url)
-	m.awaitPSYNC(s.client)
-	m.do(s.client, "FLUSHALL")
-	m.do(s.client, "CONFIG SET repl-diskless-sync-delay 0")
-	importing.fails("flushed")
-	if app.Get(m.ctx, "cart").Val() != "1" {
-		t.Error("the last copy is gone")
-	}
-}
-
-func TestImportReplacesNothingWithASourceThatHasLostAllItsKeysSinceItWasAsked(t *testing.T) {
-	m := newMove(t)
-	app, empty, slow := m.baton(0), m.source(), m.source("--repl-diskless-sync-delay", "600")
-	cluster, _ := m.startRedisCluster(1)
-	cart := keyOn(0, 3)
-	for name, lose := range map[string]func(*redis.Client){
-		"reset":               func(c *redis.Client) { m.do(c, "FLUSHALL", "CONFIG RESETSTAT") },
-		"deleted":             func(c *redis.Client) { m.do(c, "DEL "+cart+" {"+cart+"}a {"+cart+"}b") },
-		"reset and written":   func(c *redis.Client) { m.do(c, "FLUSHALL", "CONFIG RESETSTAT", "SET session 1") },
-		"deleted and written": func(c *redis.Client) { m.do(c, "DEL "+cart+" {"+cart+"}a {"+cart+"}b", "SET session 1") },
-		"replica for a moment": func(c *redis.Client) { // a sync that is broken off empties it, as DEL does here
-			m.do(c, "REPLICAOF "+strings.ReplaceAll(slow.Addr, ":", " "), "REPLICAOF NO ONE", "DEBUG CHANGE-REPL-ID", "DEL "+cart, "SET session 1")
-		},
-		"slot": func(c *redis.Client) {
-			m.do(c, fmt.Sprint("CLUSTER FLUSHSLOT ", c.ClusterKeySlot(m.ctx, cart).Val()), "SET {b} 1")
-		},
-		"replica": func(c *redis.Client) {
-			m.do(c, "REPLICAOF "+strings.ReplaceAll(empty.Addr, ":", " "))
-			soon(t, "the sync", func() bool { return strings.Contains(c.Info(m.ctx, "replication").Val(), "master_link_status:up") })
-			m.do(c, "REPLICAOF NO ONE", "SET session 1")
-		},
-	} {
-		c, url := cluster.Clients[0], "redis://baton@"+cluster.Servers[0].Addr
-		if name != "slot" {
-			s := m.source("--enable-debug-command", "yes")
-			c, url = s.client, s.url
-		} else if *redisProgram != "valkey-server" { // Redis lacks that command
-			continue
-		}
-		m.do(c, "MSET "+cart+" 1 {"+cart+"}a 1 {"+cart+"}b 1", "CONFIG SET repl-diskless-sync-delay 600")
-		m.do(app, "SET "+cart+" 1")
-		importing := m.start("import", "--replace", "--until", "now", url)
-		m.awaitPSYNC(c)
-		lose(c)
-		m.do(c, "CONFIG SET repl-diskless-sync-delay 0")
-		if importing.fails("may have lost keys"); app.Get(m.ctx, cart).Val() != "1" {
-			t.Errorf("%s: the last copy is gone", name)
-		}
-	}
-}
-
 func (m *move) awaitPSYNC(c *redis.Client) {
 	soon(m.t, "it to ask for a snapshot", func() bool { return strings.Contains(c.Info(m.ctx, "replication").Val(), "wait_bgsave") })
-}
-
-func TestImportReplacesKeysWithASourceThatHasOnlyThoseOfAWayBack(t *testing.T) {
-	m := newMove(t)
-	s := m.source()
-	m.do(s.client, "SET baton:follow:left 1")
-	m.do(m.baton(0), "SET old 1")
-	m.says("loaded 0 keys", "import", "--replace", "--until", "now", s.url)
-}
-
-func TestImportThatIsStoppedBeforeItsSnapshotTellsOfAFlush(t *testing.T) {
-	m := newMove(t)
-	s := m.source("--repl-diskless-sync-delay", "600")
-	m.do(m.baton(0), "SET cart 1")
-	importing := m.start("import", "--replace", s.url)
-	m.awaitPSYNC(s.client)
-	m.do(s.client, "FLUSHALL")
-	importing.signal(syscall.SIGTERM)
-	importing.fails("flushed")
-}
-
-func TestImportLoadsEverySnapshotThatItHasThoughItsSourceIsFlushed(t *testing.T) {
-	for name, c := range map[string]struct {
-		old, keys int
-		stop      bool
-	}{
-		"replacing":                {old: 1, keys: 100_000},
-		"stopped while it deletes": {old: 30_000, keys: 100, stop: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			m := newMove(t)
-			cluster, sharded := m.startRedisCluster(1)
-			app := m.baton(0)
-			m.fill(sharded, "{"+keyOn(0, 3)+"}", c.keys, 1)
-			m.do(sharded, "SET "+keyOn(1, 3)+" 1")
-			m.fill(app, "old:", c.old, 1)
-			importing := m.start("import", "--replace", "redis://baton@"+cluster.Servers[0].Addr)
-			soon(t, "an old key to go", func() bool { return app.Exists(m.ctx, "old:0").Val() == 0 || app.DBSize(m.ctx).Val() < int64(c.old) })
-			if m.do(cluster.Clients[1], "FLUSHALL"); c.stop {
-				_ = importing.cmd.Process.Signal(syscall.SIGTERM) // the flush may have ended it
-			}
-			importing.fails("flushed")
-			if got := app.DBSize(m.ctx).Val(); got != int64(c.keys+1) {
-				t.Errorf("the cluster has %d keys", got)
-			}
-		})
-	}
 }
 
 func TestImportIntoAnEmptyClusterLoadsWhatItHasBeforeItFails(t *testing.T) {
@@ -295,13 +180,12 @@ func TestImportIntoAnEmptyClusterLoadsWhatItHasBeforeItFails(t *testing.T) {
 }
 
 func TestImportLoadsTheFileThatItChecked(t *testing.T) {
-	const old = 30_000
 	m := newMove(t)
-	s, app := m.source(), m.baton(0)
+	first, s, app := m.source(), m.source(), m.baton(0)
 	m.do(s.client, "SET cart 1")
-	m.fill(app, "old:", old, 1)
-	importing := m.start("import", "--replace", m.save(s))
-	soon(t, "an old key to go", func() bool { return app.DBSize(m.ctx).Val() < old })
+	m.fill(first.client, "order:", 200_000, 1)
+	importing := m.start("import", m.save(first), m.save(s))
+	soon(t, "the first file's keys", func() bool { return app.DBSize(m.ctx).Val() > 0 })
 	m.do(s.client, "FLUSHALL", "SAVE")
 	if m.must(importing.wait()); app.Get(m.ctx, "cart").Val() != "1" {
 		t.Error("the last copy is gone")
@@ -310,36 +194,9 @@ func TestImportLoadsTheFileThatItChecked(t *testing.T) {
 
 func TestImportThatIsStoppedBeforeItsSnapshotSaysThatItChangedNothing(t *testing.T) {
 	m := newMove(t)
-	s, app := m.source("--repl-diskless-sync-delay", "600"), m.baton(0)
-	m.do(app, "SET cart 1")
-	importing := m.start("import", "--replace", s.url)
+	s := m.source("--repl-diskless-sync-delay", "600")
+	importing := m.start("import", s.url)
 	m.awaitPSYNC(s.client)
 	importing.signal(syscall.SIGTERM)
-	if importing.fails("the cluster is as it was"); app.Get(m.ctx, "cart").Val() != "1" {
-		t.Error("the old key is gone")
-	}
-}
-
-func TestImportThatStopsAtAFlushSaysThatItHasReplacedKeys(t *testing.T) {
-	m := newMove(t)
-	s, app := m.source(), m.baton(0)
-	m.do(app, "SET old 1")
-	m.do(s.client, "SET new 1")
-	importing := m.start("import", "--replace", s.url)
-	importing.await("msg=following")
-	m.do(s.client, "FLUSHALL")
-	importing.fails("anything but the keys from before --replace")
-}
-
-func TestImportMirrorsASourceThatIsEmptiedBeforeItsSnapshot(t *testing.T) {
-	m := newMove(t)
-	s, app := m.source("--repl-diskless-sync-delay", "600"), m.baton(0)
-	m.do(s.client, "SET cart 1")
-	m.do(app, "SET cart 1")
-	importing := m.start("import", "--replace", "--mirror", "--until", "now", s.url)
-	m.awaitPSYNC(s.client)
-	m.do(s.client, "FLUSHALL", "CONFIG SET repl-diskless-sync-delay 0")
-	if m.must(importing.wait()); succeeds(app.DBSize(m.ctx).Result())(t) != 0 {
-		t.Error("the old key is left")
-	}
+	importing.fails("the cluster is as it was")
 }

@@ -57,9 +57,9 @@ func (m *move) awaitKey(c redis.UniversalClient, key string) {
 // importing returns once a new key has come through the stream.
 func (m *move) importing(s source, flags ...string) *background {
 	m.t.Helper()
-	m.do(m.baton(0), "DEL loaded streamed")
+	m.do(m.baton(0), "FLUSHALL")
 	m.do(s.client, "SET loaded 1")
-	b := m.start(append([]string{"import", "--replace", s.url}, flags...)...)
+	b := m.start(append([]string{"import", s.url}, flags...)...)
 	m.awaitKey(m.baton(0), "loaded")
 	m.do(s.client, "SET streamed 1")
 	m.awaitKey(m.baton(0), "streamed")
@@ -304,7 +304,7 @@ func TestImportAsDatabase0TouchesNoOther(t *testing.T) {
 	s := m.source()
 	m.do(s.client, "SET cart 1")
 	m.do(m.baton(1), "SET job 1")
-	m.cli("import", "--as-database", "0", "--replace", "--until", "now", s.url)
+	m.cli("import", "--as-database", "0", "--until", "now", s.url)
 	m.cli("follow", "--as-database", "0", "--from", "snapshot", "--until", "now", "--redis", m.target().url)
 	if m.baton(1).Exists(m.ctx, "job").Val() != 1 || len(m.status().Databases) != 1 {
 		t.Errorf("other databases were touched: %+v", m.status().Databases)
@@ -408,7 +408,7 @@ func TestImportFailsIfARecoveryGaveUpKeys(t *testing.T) {
 func TestImportRefusesAddressesOfTwoClusters(t *testing.T) {
 	m := newMove(t)
 	other := testcluster.New(t, testcluster.Options{Nodes: 1, Partitions: 2})
-	m.refuses("different clusters", "import", "--replace", "--until", "now", m.source().url, "--addr", m.Addrs()[0]+","+other.Addrs()[0])
+	m.refuses("different clusters", "import", "--until", "now", m.source().url, "--addr", m.Addrs()[0]+","+other.Addrs()[0])
 }
 
 func TestImportRemembersASecondPrimaryThatFallsSilent(t *testing.T) {

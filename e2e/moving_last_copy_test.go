@@ -4,7 +4,6 @@ package e2e_test
 
 import (
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -39,17 +38,16 @@ func (m *move) wantEnded(why string, s source, back []string) {
 func TestTheWayBackEndsWhenTheClusterTakesChangesBack(t *testing.T) {
 	for name, c := range map[string]struct {
 		why  string
-		lose func(m *move, backup, dump string)
+		lose func(m *move, backup string)
 	}{
-		"a restore":  {"restored or recovered", func(m *move, backup, _ string) { m.restore(backup) }},
-		"a recovery": {"restored or recovered", func(m *move, _, _ string) { m.giveUpPartition0() }},
-		"an import":  {"import --replace", func(m *move, _, dump string) { m.cli("import", "--replace", dump) }},
+		"a restore":  {"restored or recovered", func(m *move, backup string) { m.restore(backup) }},
+		"a recovery": {"restored or recovered", func(m *move, _ string) { m.giveUpPartition0() }},
+		"an import":  {"import --replace", func(m *move, _ string) { m.replaceAsEarlierReleasesDid(m.baton(0)) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newMoveWith(t, frail)
 			stopped, running := m.source(), m.target()
 			m.fill(stopped.client, "cart:", 100, 1)
-			m.do(stopped.client, "SAVE")
 			back := m.cutOver(stopped)
 			backup := m.backUp() // which lacks the names
 			following := m.following(fillBack("running", running.url))
@@ -58,7 +56,7 @@ func TestTheWayBackEndsWhenTheClusterTakesChangesBack(t *testing.T) {
 			m.cli(back...)
 			soon(t, "the new values", func() bool { return fmt.Sprint(m.contents(running.client)) == fmt.Sprint(newest) })
 
-			c.lose(m, backup, filepath.Join(stopped.client.ConfigGet(m.ctx, "dir").Val()["dir"], "dump.rdb"))
+			c.lose(m, backup)
 			following.fails(c.why)
 			m.fill(m.baton(0), "cart:", 100, 3)
 			m.wantEnded(c.why, stopped, back)
@@ -77,7 +75,7 @@ func TestTheWayBackEndsAtATrim(t *testing.T) {
 	s := m.source()
 	m.do(s.client, "SET order 1")
 	back := m.cutOver(s)
-	m.cli("import", "--replace", "--until", "now", m.source().url)
+	m.do(m.baton(0), "DEL order")
 	node := m.dial(m.Addrs()[0], "", 0)
 	soon(t, "the trim", func() bool {
 		log := succeeds(node.Do(m.ctx, "CHANGES.LOG", 0).Slice())(t)
@@ -128,12 +126,15 @@ func TestASnapshotThatIsCutShortStartsAgainUnlessTheClusterHasLostKeys(t *testin
 func TestTheWayBackNeverTouchesWhatTheImportLeftOut(t *testing.T) {
 	m := newMove(t)
 	m.restore(m.backUp()) // a loss from before the seal ends nothing
-	for _, sealing := range [][]string{{"--replace", "--until", "now"}, {"--verify"}} {
+	for _, sealing := range [][]string{{"--until", "now"}, {"--verify"}} {
+		m.do(m.baton(0), "FLUSHALL")
 		s := m.source()
 		m.fill(s.client, "cart:", 100, 1)
 		m.do(s.client, "XGROUP CREATE orders "+unholdableGroup+" 0 MKSTREAM", "SETRANGE long 17000000 x", "RPUSH jobs a "+strings.Repeat("x", 17<<20))
-		m.refuses("left out 3 keys", "import", "--replace", "--until", "now", s.url)
-		m.lock(s.client)
+		m.refuses("left out 3 keys", "import", "--until", "now", s.url)
+		if m.lock(s.client); sealing[0] != "--verify" {
+			m.do(m.baton(0), "FLUSHALL")
+		}
 		m.refuses("Redis is sealed", append([]string{"import", "--seal", s.url}, sealing...)...)
 		back := untilNow(wayBack("back", s.url))
 		m.do(m.baton(0), "FLUSHALL")

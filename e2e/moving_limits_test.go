@@ -51,7 +51,8 @@ func TestMovingIntoAServerThatIsFull(t *testing.T) {
 	s := m.source()
 	m.do(m.baton(1), "SET first 1")
 	m.cli("limit", "1", "1MiB")
-	importing := m.start("import", "--as-database", "1", "--replace", s.url)
+	m.do(m.baton(1), "FLUSHDB")
+	importing := m.start("import", "--as-database", "1", s.url)
 	importing.await("msg=following")
 	for i := 0; len(importing.exited) == 0 && i < 2000; i++ {
 		m.do(s.client, fmt.Sprint("SET cart:", i, " ", strings.Repeat("x", 100_000)))

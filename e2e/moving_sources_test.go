@@ -80,7 +80,7 @@ func TestImportKnowsAnAtomicMigrationOfSlots(t *testing.T) {
 	m.do(giver, "SAVE", "CONFIG SET rdb-key-save-delay 20000")
 	cancel := m.migrateAtomically(giver, taker, "0 10 3000 4000")
 	importing.fails("moving slots")
-	m.refuses("moving slots", "import", "--replace", "--until", "now", url)
+	m.refuses("moving slots", "import", "--until", "now", url)
 	wantKeys := func(when string, want int64) {
 		t.Helper()
 		if n := m.baton(0).DBSize(m.ctx).Val(); n != want {
@@ -94,7 +94,8 @@ func TestImportKnowsAnAtomicMigrationOfSlots(t *testing.T) {
 	file := func(shard int) string {
 		return filepath.Join(cluster.Clients[shard].ConfigGet(m.ctx, "dir").Val()["dir"], "dump.rdb")
 	}
-	loading := m.start("import", "--replace", file(1))
+	m.do(m.baton(0), "FLUSHALL")
+	loading := m.start("import", file(1))
 	if m.must(loading.wait()); !loading.said(fmt.Sprint([][]int{{0, 10}, {3000, 4000}})) {
 		t.Error("it did not name the slots that were moving")
 	}
@@ -105,7 +106,8 @@ func TestImportKnowsAnAtomicMigrationOfSlots(t *testing.T) {
 	m.do(giver, "CONFIG SET rdb-key-save-delay 0")
 	cancel()
 	soon(t, "an import after the migration", func() bool {
-		_, err := m.RunCLI(m.ctx, "import", "--replace", "--until", "now", url)
+		m.do(m.baton(0), "FLUSHALL")
+		_, err := m.RunCLI(m.ctx, "import", "--until", "now", url)
 		return err == nil
 	})
 }

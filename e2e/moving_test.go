@@ -94,7 +94,7 @@ func TestAValkeyClusterMovesInAndBack(t *testing.T) {
 	if m.says("the two agree", "import", "--verify", url); len(back) <= len(cutover) || back["count:1"] == cutover["count:1"] {
 		t.Errorf("nothing was written after the cutover: %d keys, then %d", len(cutover), len(back))
 	}
-	m.refuses("sealed for a way back", "import", "--replace", url)
+	m.refuses("sealed for a way back", "import", url)
 }
 
 func TestImportFollowsWhatBatonCannotRun(t *testing.T) {
@@ -210,7 +210,8 @@ func TestImportFollowsAFailoverThatLosesWrites(t *testing.T) {
 		release := make(chan struct{})
 		m.do(source, "ZADD hold 1 a", "SET kept 1")
 		soon(t, "the replica", func() bool { return successor.Exists(m.ctx, "kept").Val() == 1 })
-		importing := m.start("import", "--replace", fmt.Sprint("--mirror=", lost == "in the stream"), "redis://"+slowLink(t, old.Addr, release))
+		m.do(m.baton(0), "FLUSHALL")
+		importing := m.start("import", fmt.Sprint("--mirror=", lost == "in the stream"), "redis://"+slowLink(t, old.Addr, release))
 		importing.await("msg=following")
 		if lost == "only in a copy" {
 			m.do(source, "ZUNIONSTORE places 1 hold") // which spans slots
@@ -249,7 +250,7 @@ func TestOneServerMovesIntoADatabaseAndBack(t *testing.T) {
 	m.do(m.baton(0), "SET bystander 1")
 	m.do(source, "RPUSH jobs a b c")
 	m.do(m.dial(server.Addr, redisPassword, 2), "SET elsewhere 1")
-	importing := m.start("import", "--as-database", "2", "--replace", "--seal", url)
+	importing := m.start("import", "--as-database", "2", "--seal", url)
 	importing.await("key=elsewhere database=2")
 	importing.await("msg=following")
 	m.do(source, "RPOPLPUSH jobs taken", "PFADD visitors a", "SORT jobs ALPHA STORE jobs")
@@ -299,7 +300,7 @@ func TestMovingWithUsersAndTLS(t *testing.T) {
 	m.refuses("certificate", "import", flags[0])
 	m.refuses("WRONGPASS", "import", "redis://"+server.Addr)
 	m.refuses("BATON_REDIS_PASSWORD", "import", "redis://mover:sesame@"+server.Addr)
-	importing := m.start(append([]string{"import", "--user", "importer", "--replace"}, flags...)...)
+	importing := m.start(append([]string{"import", "--user", "importer"}, flags...)...)
 	importing.await("msg=following")
 	m.do(source, "PFADD visitors a", "PFCOUNT visitors", "RPUSH names 2 1", "SORT names STORE names") // the last must be copied
 	m.must(importing.stop())
@@ -317,7 +318,7 @@ func TestMovingWithUsersAndTLS(t *testing.T) {
 
 	m.do(source, "ACL SETUSER default +del", "DEL baton:follow:seal")
 	m.lock(source)
-	m.refuses("NOPERM", append([]string{"import", "--user", "importer", "--replace", "--seal"}, flags...)...)
+	m.refuses("NOPERM", append([]string{"import", "--user", "importer", "--seal"}, flags...)...)
 	m.says("is sealed", append([]string{"import", "--user", "back", "--verify", "--seal"}, flags...)...)
 }
 

@@ -32,8 +32,8 @@ func newImportCommand() *cobra.Command {
 
 A URL is redis://[USER@]HOST[:PORT], or rediss:// for TLS, and names any server of
 the source. The import joins each primary as a replica, loads its keys, and follows
-its writes. On SIGINT or SIGTERM it catches up and exits. Nothing else may write to
-the cluster until then.
+its writes. On SIGINT or SIGTERM it catches up and exits. The cluster must be empty,
+and nothing else may write to it until then.
 
 Keys that Baton cannot hold are listed, and make it exit with 1.
 
@@ -48,7 +48,6 @@ write there.`,
 	}
 	flags := cmd.Flags()
 	verify := flags.Bool("verify", false, "import nothing, but compare every key and deadline of the two")
-	flags.BoolVar(&opts.Replace, "replace", false, "delete all the cluster's keys first")
 	flags.BoolVar(&opts.Mirror, "mirror", false, "if the source is flushed or its stream has a gap, make the cluster equal to it rather than stop")
 	seal := flags.Bool("seal", false, "at the end, seal Redis for the way back")
 	until := flags.String("until", "", `"now" stops once it has caught up`)
@@ -60,9 +59,6 @@ write there.`,
 		}
 		if opts.AsDatabase, err = redis.swap(); err != nil {
 			return err
-		}
-		if *verify && opts.Replace {
-			return errors.New("--verify changes nothing, so it takes no --replace")
 		}
 		if opts.Files = sources; slices.ContainsFunc(sources, func(s string) bool { return strings.Contains(s, "://") }) {
 			if opts.Redis, err = redis.open(sources); err != nil {

@@ -29,17 +29,13 @@ func (j *job) loadFiles(ctx context.Context) error {
 	defer files.close()
 	var keys atomic.Int64
 	if err := files.each(ctx, runtime.GOMAXPROCS(0), func(_ context.Context, _ int, f *rdb.File) error {
-		n, _, err := checkSnapshot(f)
+		n, err := checkSnapshot(f)
 		keys.Add(n)
 		return err
 	}); err != nil {
 		return fmt.Errorf("%w; nothing was loaded", err)
 	}
-	old, err := j.hasOldKeys(ctx)
-	if err == nil && old {
-		err = j.deleteOldKeys(ctx)
-	}
-	if err != nil {
+	if err := j.requireEmpty(ctx); err != nil {
 		return err
 	}
 	defer every(reportEvery, func() { j.Log.Info("loading", "keys", j.loaded.Load(), "of", keys.Load()) })()
@@ -53,15 +49,15 @@ func (j *job) loadFiles(ctx context.Context) error {
 	return err
 }
 
-// checkSnapshot reads one to its end. It counts the keys that an import loads, and all.
-func checkSnapshot(f *rdb.File) (keys, all int64, _ error) {
+// checkSnapshot reads one to its end. It counts the keys that an import loads.
+func checkSnapshot(f *rdb.File) (keys int64, _ error) {
 	for f.Next() {
-		if all++; !bytes.HasPrefix(f.Key.Name, []byte(redisio.OwnPrefix)) {
+		if !bytes.HasPrefix(f.Key.Name, []byte(redisio.OwnPrefix)) {
 			keys++
 		}
 		_ = f.Key.Each(func(rdb.Item) bool { return true }) // damage sticks
 	}
-	return keys, all, f.Err()
+	return keys, f.Err()
 }
 
 // every calls f regularly, until the function that it returns is called.

@@ -24,7 +24,7 @@ func TestAFileThatIsWrittenInPlaceIsRefused(t *testing.T) {
 	}
 	defer files.close()
 	check := func(_ context.Context, _ int, f *rdb.File) error {
-		_, _, err := checkSnapshot(f)
+		_, err := checkSnapshot(f)
 		return err
 	}
 	if err := files.each(t.Context(), 1, check); err != nil {

@@ -28,8 +28,6 @@ type Options struct {
 	Cluster client.Options
 	// AsDatabase gets the source's database 0.
 	AsDatabase redisio.Swap
-	// Replace deletes the cluster's keys first. Without it, a cluster that has any is refused.
-	Replace bool
 	// Mirror deletes what a live source flushes or loses. Without it, the import stops then.
 	Mirror bool
 	// UntilNow stops once the import has caught up with Redis, as the end of Run's context does.
@@ -50,7 +48,6 @@ type job struct {
 
 	loaded, expired, leftOut atomic.Int64 // keys
 	followed, copied         atomic.Int64 // writes, and the keys that were copied in their place
-	deleted                  atomic.Int64 // old keys
 	searched                 atomic.Int64 // keys, for untold changes
 	changing                 atomic.Bool  // the cluster may no longer be as it was
 }
@@ -104,7 +101,7 @@ func count(n int64, noun string) string {
 	return humanize.Comma(n) + " " + noun
 }
 
-var errStopped = errors.New("stopped with only part of the data loaded: run it again with --replace")
+var errStopped = errors.New("stopped with only part of the data loaded")
 
 // explainStop says in what state a signal has left the cluster, if that is what caused an error.
 func (j *job) explainStop(stop context.Context, err error) error {
@@ -112,7 +109,7 @@ func (j *job) explainStop(stop context.Context, err error) error {
 	case stop.Err() == nil || !errors.Is(err, errStopped) && !errors.Is(err, stop.Err()) && !errors.Is(err, context.Cause(stop)):
 		return err
 	case j.changing.Load():
-		return errStopped
+		return fmt.Errorf("%w. %s", errStopped, startAnew(j.AsDatabase))
 	}
-	return errors.New("stopped before it deleted or loaded anything, so the cluster is as it was")
+	return errors.New("stopped before it loaded anything, so the cluster is as it was")
 }

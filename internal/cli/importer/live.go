@@ -23,7 +23,7 @@ const (
 )
 
 var errResharding = errors.New("the source is moving slots between its shards, whose streams have no common order: " +
-	"import it with --replace once that is over")
+	"import it into an empty cluster once that is over")
 
 // replicate follows every primary of the source. When stop ends, it catches up with what they have by then.
 func (j *job) replicate(stop context.Context) error {
@@ -37,29 +37,26 @@ func (j *job) replicate(stop context.Context) error {
 	if err != nil {
 		return fmt.Errorf("the source: %w", err)
 	}
-	var replacing *replacement
-	if old, err := j.hasOldKeys(ctx); err != nil {
+	if err := j.requireEmpty(ctx); err != nil {
 		return err
-	} else if old {
-		replacing = newReplacement(len(primaries))
 	}
 	if !starting() {
 		return errStopped
 	}
-	return j.followAll(ctx, stop, primaries, replacing)
+	return j.followAll(ctx, stop, primaries)
 }
 
 // followAll runs the shards and their watcher. The end of one ends the others' links, but not their loads: what they have
-// received may be the last copy. Only a stop gives those up, and not once they are to replace old keys.
-func (j *job) followAll(ctx, stop context.Context, primaries redisio.Primaries, replacing *replacement) error {
+// received may be the last copy. Only a stop gives those up.
+func (j *job) followAll(ctx, stop context.Context, primaries redisio.Primaries) error {
 	loading, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	linked, hangUp := context.WithCancel(ctx)
 	group, linked := errgroup.WithContext(linked)
-	w := &watcher{job: j, keys: primaries.Keys(), replacing: replacing}
+	w := &watcher{job: j, keys: primaries.Keys()}
 	marks, warnings := new(marks), &warnings{log: j.Log}
 	for _, p := range primaries {
-		s := &shard{job: j, slots: p.Slots, marks: marks, warnings: warnings, atFirst: p, loading: loading, primary: p, replacement: replacing}
+		s := &shard{job: j, slots: p.Slots, marks: marks, warnings: warnings, loading: loading, primary: p}
 		w.shards = append(w.shards, s)
 		group.Go(func() error { return s.run(linked) })
 	}
@@ -68,24 +65,14 @@ func (j *job) followAll(ctx, stop context.Context, primaries redisio.Primaries, 
 		j.Log.Warn("ending, once what has been received is dealt with", "cause", cause) // in case it is killed first
 	}
 	hangUp()
-	if replacing.callOff() || w.loadedOnce {
-		defer context.AfterFunc(stop, giveUp)()
+	defer context.AfterFunc(stop, giveUp)()
+	if err = cmp.Or(group.Wait(), err); err == nil && slices.ContainsFunc(w.shards, func(s *shard) bool { return !s.whole }) {
+		return errStopped
 	}
-	if err = cmp.Or(group.Wait(), err); err != nil && !errors.Is(err, errStopped) {
-		return err
-	}
-	if err == nil && !slices.ContainsFunc(w.shards, func(s *shard) bool { return !s.whole }) {
-		return nil
-	}
-	for _, s := range w.shards { // errStopped's advice must not delete a last copy
-		if err := s.checkNotEmptied(&s.primary); err != nil {
-			return fmt.Errorf("follow %s: %w", s.primary.Addr, err)
-		}
-	}
-	return errStopped
+	return err
 }
 
-// checkSource refuses before anything is deleted.
+// checkSource refuses before anything is loaded.
 func (j *job) checkSource(ctx context.Context, primaries redisio.Primaries) error {
 	if slices.ContainsFunc(primaries, func(p redisio.Primary) bool { return p.Moving }) {
 		return errResharding
@@ -111,8 +98,7 @@ type watcher struct {
 	*job
 	shards     []*shard
 	keys       int64 // that the source had at the start
-	replacing  *replacement
-	loadedOnce bool // every shard has been whole
+	loadedOnce bool  // every shard has been whole
 }
 
 // standing is how far the import is from the source, as of some survey.
@@ -146,7 +132,7 @@ func (w *watcher) run(ctx, stop context.Context) error {
 			}
 		}
 		w.loadedOnce = w.loadedOnce || !now.loading
-		if work := w.deleted.Load() + w.loaded.Load() + w.followed.Load() + w.copied.Load() + w.searched.Load(); work != done || stop.Err() == nil {
+		if work := w.loaded.Load() + w.followed.Load() + w.copied.Load() + w.searched.Load(); work != done || stop.Err() == nil {
 			done, nearerAt = work, began
 		}
 		finished := !stopAt.IsZero() && !now.loading && !now.upTo.Before(stopAt)
@@ -161,7 +147,7 @@ func (w *watcher) run(ctx, stop context.Context) error {
 			return nil // a shard has the error
 		case finished:
 			return nil
-		case stop.Err() != nil && now.loading && (w.loadedOnce || w.replacing.callOff()):
+		case stop.Err() != nil && now.loading:
 			return errStopped
 		case stop.Err() != nil && began.Sub(nearerAt) > stopPatience:
 			since := "its snapshot"

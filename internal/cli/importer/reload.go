@@ -19,12 +19,8 @@ func (j *job) keep(why string) error {
 	if j.Mirror {
 		return nil
 	}
-	spared := "anything"
-	if j.deleted.Load() > 0 {
-		spared = "anything but the keys from before --replace"
-	}
-	return errors.New(why + ", so the import has stopped before deleting " + spared + ": to make the cluster equal to the source " +
-		"all the same, run it again with --replace, and with --mirror if it is not to stop for this again")
+	return errors.New(why + ", so the import has stopped before deleting anything: the cluster may have the last copy. " +
+		startAnew(j.AsDatabase) + ", with --mirror if it is not to stop for this")
 }
 
 func everyDatabase(int) bool { return true }

@@ -34,7 +34,6 @@ type shard struct {
 	slots    *redisio.SlotSet
 	marks    *marks
 	warnings *warnings
-	atFirst  redisio.Primary // as the import found it
 	loading  context.Context // see followAll
 
 	// These belong to run.
@@ -42,7 +41,6 @@ type shard struct {
 	offset      int64  // the end of the last command that was sent or copied
 	database    int    // that the stream has selected
 	written     map[int]bool
-	replacement *replacement // nil unless the cluster still has its old keys
 	transaction *transaction // nil outside one
 	stale       staleKeys
 	copyRefused bool                // so the next are waited for, which tells a full disk from other refusals
@@ -244,12 +242,7 @@ func (s *shard) loadSnapshot(ctx context.Context, in *bufio.Reader, addr string)
 	if err != nil {
 		return nil, sourceError{err}
 	}
-	held := emptySpool()
-	defer held.close()
-	sent, f, err := s.receive(ctx, cutOff{in}, held)
-	if err != nil {
-		return nil, err
-	}
+	f := rdb.NewFile(cutOff{in})
 	// Older keys stay until the whole snapshot has come, in case the source is lost meanwhile.
 	s.forget(everyDatabase)
 	over, loaded := len(s.written) > 0, map[uint64]struct{}{}
@@ -269,7 +262,7 @@ func (s *shard) loadSnapshot(ctx context.Context, in *bufio.Reader, addr string)
 		return nil, err
 	}
 	s.database = s.AsDatabase.Of(max(f.StreamDatabase, 0))
-	stream := io.MultiReader(bytes.NewReader(sent.Rest()), in)
+	stream := io.MultiReader(bytes.NewReader(f.Rest()), in)
 	if mark, marked := strings.CutPrefix(head, "$EOF:"); marked {
 		if _, err := io.CopyN(io.Discard, stream, int64(len(mark))); err != nil {
 			return nil, sourceError{err}

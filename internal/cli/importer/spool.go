@@ -26,15 +26,10 @@ type spool struct {
 // errSpool marks a failure of the disk, which a new link would not mend.
 var errSpool = errors.New("cannot keep the source's data in TMPDIR")
 
-func emptySpool() *spool {
-	s := new(spool)
-	s.changed.L = &s.mu
-	return s
-}
-
 // newSpool drains r until that fails. The reader then gets the same error, after all the bytes before it.
 func newSpool(r io.Reader) *spool {
-	s := emptySpool()
+	s := new(spool)
+	s.changed.L = &s.mu
 	go func() {
 		for buf := make([]byte, 256<<10); ; {
 			n, err := r.Read(buf)
@@ -44,13 +39,6 @@ func newSpool(r io.Reader) *spool {
 		}
 	}()
 	return s
-}
-
-func (s *spool) Write(b []byte) (int, error) {
-	if err := s.add(b, nil); err != nil {
-		return 0, err
-	}
-	return len(b), nil
 }
 
 // add returns the error that has ended the writing, if any has.

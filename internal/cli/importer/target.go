@@ -125,7 +125,7 @@ func (t *target) checkWhole(ctx context.Context) error {
 		return fmt.Errorf("check that the cluster has lost nothing: %w", err)
 	}
 	if err := t.lineage.Check(status, func(database int) bool { return !t.swap.Only || database == t.swap.Database }); err != nil {
-		return fmt.Errorf("%w, and may lack some keys: run the import again with --replace", err)
+		return fmt.Errorf("%w, and may lack some keys. %s", err, startAnew(t.swap))
 	}
 	return nil
 }

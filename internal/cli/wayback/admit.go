@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cenkalti/backoff/v5"
 
 	"example.com/baton/changes"
-	"example.com/baton/internal/cli/redisio"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -108,10 +108,14 @@ func (f *follower) vetChanges(e *changes.Event) error {
 	return nil
 }
 
+// Stored history may hold the deletions of an earlier release's `baton import --replace`. That first gave each key this
+// deadline, in the year 9876, which a correction of the cluster's clock may have moved.
+var replacementSign = time.UnixMilli(249_500_000_000_000)
+
 func (f *follower) checkUnreplaced(e *changes.Event) error {
 	sealedAt := f.seal.Start[e.Partition].Seq
 	for i := range e.Changes {
-		if c := &e.Changes[i]; c.Op == changes.OpTouch && !c.Last && redisio.SignsReplacement(c.DeadlineMs) && c.Seq > sealedAt {
+		if c := &e.Changes[i]; c.Op == changes.OpTouch && !c.Last && time.UnixMilli(c.DeadlineMs).Sub(replacementSign).Abs() < 24*time.Hour && c.Seq > sealedAt {
 			return ending("`baton import --replace` has deleted the cluster's keys")
 		}
 	}
