@@ -6,7 +6,7 @@
 
 **Fix.** Slowing guesses protects only a password that could be guessed. One of 32 characters, with at least 8 different, is now always checked and never counted. The rule looks at the password that is offered, so it works with digests and tells a guesser nothing about the real one. Fewer than one in ten million outputs of `openssl rand -hex 16` fail it.
 
-**Cost.** A long phrase from a dictionary is no longer protected by the limit.
+**Cost.** A long phrase from a dictionary was no longer protected by the limit, until the rule was [narrowed to hexadecimal keys](long-phrases-were-guessed-freely.md).
 
 **Why there is no fix for short ones.** The two clients differ only in the password. If the right one were always let in, every refusal would say that a guess is wrong, and guessing would not be slowed at all. A delay does not help, since a guesser opens more connections. Other users and addresses, and connections that are logged in, go on. [Outdated passwords](outdated-passwords-locked-out-the-right-one.md) do not count.
 

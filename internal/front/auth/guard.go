@@ -1,9 +1,12 @@
 package auth
 
 import (
+	"bytes"
 	"crypto/sha256"
+	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/baton/internal/platform/rank"
@@ -16,8 +19,8 @@ const (
 	GuessInterval = time.Second
 	// guardedSources is the size of each of the two generations in which sources are remembered.
 	guardedSources = 8192
-	// A password of keyBytes, with keySymbols different ones, is taken for a random key. `openssl rand -hex 16` makes one.
-	keyBytes, keySymbols = 32, 8
+	// longBytes is the length of a random key, as `openssl rand -hex 16` makes it, and keySymbols how many of its digits differ at least.
+	longBytes, keySymbols = 32, 8
 )
 
 // Guard slows the guessing of passwords. The zero value is ready, and safe for concurrent use.
@@ -27,7 +30,9 @@ const (
 // A source is one user name at one address, so it cannot lock others out. A wrong password
 // that it tried lately is no new guess, so neither can a client with an outdated one.
 //
-// A random key cannot be guessed at any rate, so one is always looked at, and never counts as a guess.
+// A random key cannot be guessed at any rate, so one is always looked at, and never counts as a guess. Only hexadecimal
+// text is taken for one, since no rule tells other keys from phrases. Those long passwords have guesses apart from the
+// short ones, so that neither a dictionary nor a typing user locks them out.
 //
 // Memory is bounded, so sources are forgotten in time. Each user has a record of its own, and
 // all names that are no user's share one. So only guesses at the same user, from thousands of
@@ -58,7 +63,7 @@ type guesser struct {
 // from is the client's host:port. Whoever passes logins on for others, as a gateway does, must give each client's
 // own address and never its own. Any other text, such as a socket's user id, is a place of its own too.
 func (g *Guard) Check(users Users, from, user, password string, now time.Duration) (grant Grant, slowed bool) {
-	source, guess := digestOf(network(from)+" "+user), digestOf(password)
+	source, guess := digestOf(fmt.Sprint(len(password) >= longBytes, " ", network(from), " ", user)), digestOf(password)
 	if users.Authenticate(user, password) != 0 {
 		grant = users.GrantOf(user)
 	}
@@ -87,15 +92,14 @@ func (g *Guard) Check(users Users, from, user, password string, now time.Duratio
 	return Grant{}, false
 }
 
+// isKey allows dashes, as in a UUID. A number of that length, or a word of a to f, is no key.
 func isKey(password string) bool {
-	var seen [256]bool
-	symbols := 0
-	for _, b := range []byte(password) {
-		if !seen[b] {
-			seen[b], symbols = true, symbols+1
-		}
+	digits := []byte(strings.ToLower(strings.ReplaceAll(password, "-", "")))
+	if len(digits) < longBytes || len(bytes.Trim(digits, "0123456789abcdef")) > 0 {
+		return false
 	}
-	return len(password) >= keyBytes && symbols >= keySymbols
+	slices.Sort(digits)
+	return digits[0] <= '9' && digits[len(digits)-1] >= 'a' && len(slices.Compact(digits)) >= keySymbols
 }
 
 func (g *Guard) recordOf(users Users, name string) *guessers {

@@ -42,22 +42,52 @@ func TestGuardSlowsOnlyTheGuesser(t *testing.T) {
 
 func TestGuessesLockOutNoRandomKey(t *testing.T) {
 	for password, admitted := range map[string]bool{
-		"3f9c07d1b2a64e58c1d0f7a9e4b3826d": true,
-		"3f9c07d1b2a64e58":                 false,
-		strings.Repeat("password", 4):      false,
+		"3f9c07d1b2a64e58c1d0f7a9e4b3826d":     true,
+		"3F9C07D1-B2A6-4E58-81D0-F7A9E4B3826D": true,
+		"3f9c07d1b2a64e58":                     false,
+		strings.Repeat("password", 4):          false,
+		strings.Repeat("1234567890", 4):        false,
+		strings.Repeat("dead1", 8):             false,
 	} {
 		var g Guard
 		users := usersOf("shop data " + password)
 		for i := range 2 * FreeGuesses {
-			for _, guess := range []string{fmt.Sprint(i), fmt.Sprint("0123456789abcdef0123456789abcdef", i)} {
-				if grant, _ := g.Check(users, "192.0.2.1:1", "shop", guess, 0); grant.Rights != 0 {
-					t.Fatalf("%s was admitted", guess)
+			for _, stem := range []string{"", "0123456789abcdef0123456789abcdef", phrase} {
+				if grant, _ := g.Check(users, "192.0.2.1:1", "shop", fmt.Sprint(stem, i), 0); grant.Rights != 0 {
+					t.Fatalf("%s%d was admitted", stem, i)
 				}
 			}
 		}
 		if grant, slowed := g.Check(users, "192.0.2.1:2", "shop", password, 0); slowed == admitted || (grant.Rights == Data) != admitted {
 			t.Errorf("%s: rights %d, slowed %t", password, grant.Rights, slowed)
 		}
+	}
+}
+
+const phrase = "correct-horse-battery-staple-number-"
+
+func TestGuessesAtALongPhraseAreSlowed(t *testing.T) {
+	var g Guard
+	users, judged := usersOf("shop data "+phrase+"500"), 0
+	for i := range 501 {
+		if _, slowed := g.Check(users, "192.0.2.1:1", "shop", fmt.Sprint(phrase, i), 0); !slowed {
+			judged++
+		}
+	}
+	if judged != FreeGuesses {
+		t.Errorf("%d guesses were judged, want %d", judged, FreeGuesses)
+	}
+}
+
+func TestShortGuessesLockOutNoLongPassword(t *testing.T) {
+	const password = "q8Zr+Lw2mXh0Tn5/VcYs1KdB7uEaGf3J"
+	var g Guard
+	users := usersOf("shop data " + password)
+	for i := range 2 * FreeGuesses {
+		g.Check(users, "192.0.2.1:1", "shop", fmt.Sprint(i), 0)
+	}
+	if grant, _ := g.Check(users, "192.0.2.1:2", "shop", password, 0); grant.Rights != Data {
+		t.Error("the right password was refused")
 	}
 }
 
