@@ -16,6 +16,6 @@
 Both pass the known case, and neither was kept. The first refuses a cluster's only application at half of its memory, which v0.4.0 serves. The second takes a node past `memory-limit`, further at each restart, and `b` is refused all the same a megabyte later.
 Charges by prefix, stored with the data, would mend the last two columns, but not the first two. A node cannot know that `b` will come. It must refuse `a` while there is room, pass the limit, or evict. Only the operator can say how much to keep back, and [a database's limit](../../docs/databases.md#memory-limits) already does that: with one, the case holds.
 
-**Totals.** The manual gives every user the status and the metrics. A gateway has no login of its own, so it also fetches the totals for its page as any of its clients. They name no key.
+[Totals](totals-counted-other-users-keys.md) have been fixed too.
 
-**Tests.** `limited_users_share_a_cluster.py`, `status_counts_others_keys.py` and `patterns_delay_another_user_on_a_node.py`, in `e2e/known/access`, are expected to fail.
+**Test.** `e2e/known/access/limited_users_share_a_cluster.py` is expected to fail.

@@ -171,7 +171,7 @@ func (s *Server) check(w http.ResponseWriter, r *http.Request, probe func(Proces
 	}
 }
 
-// require passes on the requests of users who have any of these rights.
+// require passes on the requests of users who have any of these rights, and no limits.
 func (s *Server) require(anyOf auth.Rights, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch grant, slowed := s.grant(r); {
@@ -184,6 +184,8 @@ func (s *Server) require(anyOf auth.Rights, next http.Handler) http.Handler {
 			http.Error(w, "a user and password are needed", http.StatusUnauthorized)
 		case grant.Rights&anyOf == 0:
 			http.Error(w, "this needs the admin right", http.StatusForbidden)
+		case grant.Limits != nil:
+			http.Error(w, "this shows everyone's figures, so it needs a user without limits", http.StatusForbidden)
 		default:
 			s.seats.serveUser(next, w, r)
 		}

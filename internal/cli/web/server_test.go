@@ -74,7 +74,7 @@ func get(s *Server, url string) *httptest.ResponseRecorder {
 }
 
 func TestWhoSeesWhat(t *testing.T) {
-	users, err := auth.ParseUsers("shop data s\nops admin o")
+	users, err := auth.ParseUsers("shop data s\nops admin o\ncarts data c prefix=cart:")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -100,6 +100,9 @@ func TestWhoSeesWhat(t *testing.T) {
 		{secured, "http://shop:s@any/api/log/7", 200, `"seq":7`},
 		{secured, "http://shop:s@any/api/log/-1", 400, "number"},
 		{secured, "http://shop:s@any/metrics", 200, "baton_scripted 0"},
+		{secured, "http://carts:c@any/metrics", 403, "without limits"},
+		{secured, "http://carts:c@any/api/overview", 403, "without limits"},
+		{secured, "http://carts:c@any/api/past", 403, "without limits"},
 		{secured, "http://shop:s@any/debug/pprof/goroutine", 403, "admin"},
 		{secured, "http://shop:s@any/debug/pprof/profile", 403, "admin"},
 		{secured, "http://ops:o@any/debug/pprof/goroutine?debug=1", 200, "goroutine profile"},

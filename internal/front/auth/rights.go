@@ -61,6 +61,11 @@ func (l *Limits) AllowsDatabase(number int) bool {
 	return l == nil || l.databases == 0 || l.databases>>number&1 != 0
 }
 
+// AllowsAllOf reports whether every key of a database is allowed, so that its user may know how many there are.
+func (l *Limits) AllowsAllOf(database int) bool {
+	return l.AllowsDatabase(database) && len(l.Prefixes()) == 0
+}
+
 func (l *Limits) covers(other *Limits) bool {
 	for number := range databases {
 		if other.AllowsDatabase(number) && !l.AllowsDatabase(number) {

@@ -27,7 +27,7 @@ func (c *Call) port() int {
 // info leaves out each of Redis's figures that has no true counterpart here.
 func info(c *Call) {
 	in := c.Server.Info()
-	memory, counts, keyspace := dataFigures(&in, c.Client.Limits)
+	memory, counts, keyspace := dataFigures(&in, c.Client)
 	sections := []struct {
 		title   string
 		figures []figure
@@ -70,23 +70,27 @@ func info(c *Call) {
 // keyFigures leaves out the databases in which the user may not see every key.
 func keyFigures(databases []admin.KeyCount, limits *auth.Limits) (keyspace []figure) {
 	for number, d := range databases {
-		if d.Keys > 0 && limits.AllowsDatabase(number) && len(limits.Prefixes()) == 0 {
+		if d.Keys > 0 && limits.AllowsAllOf(number) {
 			keyspace = append(keyspace, figure{fmt.Sprint("db", number), fmt.Sprintf("keys=%d,expires=%d,avg_ttl=0", d.Keys, d.Expiring)})
 		}
 	}
 	return keyspace
 }
 
-func dataFigures(in *Info, limits *auth.Limits) (memory, counts, keyspace []figure) {
-	if in.Uncounted > 0 {
-		counts = []figure{{"uncounted_partitions", in.Uncounted}}
+func dataFigures(in *Info, cl *Client) (memory, counts, keyspace []figure) {
+	var databases []admin.KeyCount
+	data, limits, uncounted := in.Data, cl.Limits, 0
+	if in.CountFor != nil {
+		databases, uncounted = in.CountFor(cl.Labels().User, limits != nil)
 	}
-	data, databases := in.Data, in.Databases
-	if data == nil {
-		return nil, counts, keyFigures(databases, limits)
+	if uncounted > 0 {
+		counts = []figure{{"uncounted_partitions", uncounted}}
 	}
-	if databases == nil {
+	if databases == nil && data != nil {
 		databases = data.Databases
+	}
+	if data == nil || limits != nil { // the other figures are everyone's
+		return nil, counts, keyFigures(databases, limits)
 	}
 	memory = []figure{
 		{"used_memory", data.MemoryBytes}, {"used_memory_human", humanBytes(data.MemoryBytes)},

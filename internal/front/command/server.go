@@ -65,7 +65,6 @@ type Info struct {
 
 	// Data is a node's own, and a gateway's cluster's. It is nil while a gateway has not heard of that.
 	Data *admin.Totals
-	// Databases, if set, counts the keys in place of Data, but for those of Uncounted partitions.
-	Databases []admin.KeyCount
-	Uncounted int
+	// CountFor, if set, counts a user's keys in place of Data, but for those of some partitions. It gives nil if it cannot yet.
+	CountFor func(user string, limited bool) (databases []admin.KeyCount, uncounted int)
 }

@@ -3,10 +3,12 @@ package gateway
 import (
 	"encoding/json"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
+	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -34,13 +36,44 @@ type Count struct {
 	Keys, Expiring int64
 }
 
+// ledgers has one for all users without limits, and one for each other, since nodes count only what a user may see.
+type ledgers struct {
+	shared  ledger
+	limited sync.Map // of *ledger, by user
+}
+
+func (a *account) ledger() *ledger {
+	if !a.limited() {
+		return &a.ledgers.shared
+	}
+	own, _ := a.ledgers.limited.LoadOrStore(a.user, new(ledger))
+	return own.(*ledger)
+}
+
+// sumFor is as in command.Info. The shared ledger stands in for a user's own until that has a sum.
+func (all *ledgers) sumFor(user string, limited bool) (databases []admin.KeyCount, uncounted int) {
+	candidates := []*ledger{&all.shared}
+	if own, found := all.limited.Load(user); found && limited {
+		candidates = []*ledger{own.(*ledger), &all.shared}
+	}
+	for _, l := range candidates {
+		if databases, uncounted, ok := l.sum(); ok {
+			return databases, uncounted
+		}
+	}
+	return nil, 0
+}
+
 // askForCounts starts a round, if one is due.
 func (a *account) askForCounts() {
-	if a.queues == nil {
+	limits := a.limits()
+	if a.queues == nil || len(limits.Prefixes()) > 0 {
 		return
 	}
-	pause := min(time.Duration(len(a.links))*roundTimePerNode, longestRoundTime)
-	scope, due := a.ledger.startRound(a.clusterID, a.settings, a.now, pause, func(p int) bool { return a.queues[p].unused() })
+	pause := min(max(time.Duration(len(a.links))*roundTimePerNode, reportTime*9/10), longestRoundTime)
+	scope, due := a.ledger().startRound(a.clusterID, a.settings, a.now, pause, func(p int) bool {
+		return a.queues[p].unused() || !limits.AllowsAllOf(a.settings.DatabaseOf(record.PartitionID(p)))
+	})
 	if !due {
 		return
 	}
@@ -67,6 +100,6 @@ func (l *link) hearCounts(packed []byte) error {
 			counts[i].Epoch = 0 // an active that is cut off may not know that it has been deposed
 		}
 	}
-	a.ledger.enter(a.clusterID, counts, a.now)
+	a.ledger().enter(a.clusterID, counts, a.now)
 	return nil
 }

@@ -38,6 +38,34 @@ func TestInfoCountsNoKeysThatItsUserMayNotSee(t *testing.T) {
 	}
 }
 
+func TestNoFigureTellsALimitedUserOfOthersKeys(t *testing.T) {
+	w := newWorldOf(t, neighbours)
+	door := w.active("b:1").Name() + ":7000"
+	w.loginAt(plainAddr, "root toor").says("SET b:1 1", "+OK", "GET b:1", "…", "SELECT 2", "+OK", "SET b:1 1", "+OK")
+	w.pass(5 * time.Second)
+	for login, not := range map[string]string{"root toor": "", "a pw": "!", "one pw": "!"} {
+		c := w.loginAt(door, login)
+		c.shows(`BATON ADMIN {"op":"status"}`, `serving\W+true`, not+`\Wkeys\W+[1-9]`, not+`memory_bytes\W+[1-9]`, not+`writes\W+[1-9]`, not+`seq\W+[1-9]`)
+		c.shows(`BATON ADMIN {"op":"past"}`, not+"write_rate").shows(`BATON ADMIN {"op":"log"}`, not+"epoch")
+		c.shows(`BATON GATEWAY {}`, not+`\Wkeys\W+[1-9]`).shows(`BATON GATEWAY {"count":"members"}`, not+`copies\W+\w{12}`)
+		for _, c := range []*conn{c, w.loginAt(plainAddr, login)} {
+			c.shows("INFO", not+"used_memory", not+"keyspace_hits", not+"expired_keys")
+		}
+	}
+}
+
+func TestAGatewayGivesEachUserItsFiguresWhoeverCameFirst(t *testing.T) {
+	w := newWorldOf(t, neighbours)
+	w.loginAt(w.active("b:1").Name()+":7000", "root toor").says("SET b:1 1", "+OK")
+	w.loginAt(plainAddr, "a pw").says("SET a:1 1", "+OK")
+	one := w.loginAt(plainAddr, "one pw").says("SELECT 1", "+OK", "SET k 1", "+OK")
+	w.pass(5 * time.Second)
+	one.shows("INFO", `db1:keys=1,`, "!db0", "!uncounted")
+	root := w.loginAt(plainAddr, "root toor").says("GET a:1", `$"1"`)
+	w.pass(5 * time.Second)
+	root.shows("INFO", `db0:keys=2,`, `db1:keys=1,`, `used_memory:[1-9]`, "!uncounted")
+}
+
 func TestALimitedUserHasScriptsOfItsOwn(t *testing.T) {
 	w := newWorldOf(t, neighbours)
 	for _, door := range []string{plainAddr, w.active("{x}").Name() + ":7000"} {

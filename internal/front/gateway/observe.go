@@ -10,6 +10,7 @@ import (
 
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/format"
+	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
@@ -48,13 +49,18 @@ type observations struct {
 	id      uint64
 	slowLog command.SlowLog
 	totals  atomic.Pointer[totals] // nil until a node has given some
-	ledger  ledger
+	ledgers ledgers
 	// answeredAt is when a node last answered a report, as a host.Instant.
 	answeredAt atomic.Int64
 
-	reportMu   rank.Mutex[rank.Leaf]
-	reportedAt host.Instant
-	reported   Stats
+	reportMu rank.Mutex[rank.Leaf]
+	// A limited user's link brings no totals, so its reports hold back none of the others'.
+	reported, reportedByLimited lastReport
+}
+
+type lastReport struct {
+	at    host.Instant
+	stats Stats
 }
 
 // totals are the cluster's, with when they were first heard.
@@ -90,13 +96,18 @@ func (w *worker) report() {
 			a.probe()
 		}
 	}
-	if r.slowLeft = command.SlowLogEntries; r.link == nil || !r.link.up || r.unanswered {
-		r.link = w.anyLink()
+	for _, a := range w.accountsInOrder() {
+		if a.clients > 0 && a.limited() {
+			a.askForCounts()
+		}
+	}
+	if r.slowLeft = command.SlowLogEntries; r.link == nil || !r.link.up || r.unanswered || r.link.account.limited() {
+		r.link = w.reportingLink()
 	}
 	if r.link == nil {
 		return
 	}
-	if self, due := w.describe(); due {
+	if self, due := w.describe(r.link.account.limited()); due {
 		text, _ := json.Marshal(Report{Gateway: &self}) // which fails only for a number that is not finite
 		r.link.command("BATON", "GATEWAY", string(text))
 		r.link.account.askForCounts()
@@ -104,11 +115,20 @@ func (w *worker) report() {
 	}
 }
 
-// anyLink picks at random among the links that are up, so that many gateways spread over the nodes.
-func (w *worker) anyLink() *link {
+func (a *account) limits() *auth.Limits { return a.cfg.Users().GrantOf(a.user).Limits }
+func (a *account) limited() bool        { return a.limits() != nil }
+
+// reportingLink picks at random among the links that are up, so that many gateways spread over the nodes. It takes a
+// limited user's only if there is no other, and then keeps that, since a node lists a report for each link.
+func (w *worker) reportingLink() *link {
 	var up []*link
 	for _, a := range w.accounts {
 		up = append(up, slices.DeleteFunc(slices.Clone(a.links), func(l *link) bool { return !l.up })...)
+	}
+	if unlimited := slices.DeleteFunc(slices.Clone(up), func(l *link) bool { return l.account.limited() }); len(unlimited) > 0 {
+		up = unlimited
+	} else if r := &w.reporter; slices.Contains(up, r.link) && !r.unanswered {
+		return r.link
 	}
 	if len(up) == 0 {
 		return nil
@@ -120,15 +140,19 @@ func (w *worker) anyLink() *link {
 }
 
 // describe returns the gateway's report, unless another worker has just made one.
-func (w *worker) describe() (self admin.Gateway, due bool) {
+func (w *worker) describe(limited bool) (self admin.Gateway, due bool) {
 	s := w.Stats()
 	w.reportMu.Lock()
 	defer w.reportMu.Unlock()
-	was, span := w.reported, w.now.Sub(max(w.reportedAt, w.began))
-	if w.reportedAt != 0 && span < reportTime*9/10 {
+	last := &w.reported
+	if limited {
+		last = &w.reportedByLimited
+	}
+	was, span := last.stats, w.now.Sub(max(last.at, w.began))
+	if last.at != 0 && span < reportTime*9/10 {
 		return self, false
 	}
-	w.reported, w.reportedAt = s, w.now
+	*last = lastReport{w.now, s}
 	return admin.Gateway{
 		ID: fmt.Sprintf("%016x", w.id), Name: w.cfg.Addr, Uptime: int64(w.now.Sub(w.began).Seconds()),
 		Program:     w.cfg.program(),
@@ -172,9 +196,7 @@ func (p *port) Info() command.Info {
 	if t := p.totals.Load(); t != nil && p.host.Now().Sub(t.heardAt) < staleTime {
 		info.Data = &t.Totals
 	}
-	if databases, uncounted, ok := p.ledger.sum(); ok {
-		info.Databases, info.Uncounted = databases, uncounted
-	}
+	info.CountFor = p.ledgers.sumFor
 	return info
 }
 

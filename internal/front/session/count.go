@@ -11,7 +11,7 @@ func (s *session) countKeys(scope gateway.CountScope) gateway.Figures {
 	if k := s.Env.Keeper(); k != nil && !s.Env.Shut.Load() {
 		for _, c := range k.Copies.All() {
 			n, ok := c.CountKeys()
-			if ok && (n.Epoch != 0 || scope == gateway.CountMembers) {
+			if ok && (n.Epoch != 0 || scope == gateway.CountMembers) && s.Client.Limits.AllowsAllOf(k.Env.Settings.DatabaseOf(c.ID())) {
 				counts = append(counts, gateway.Count{Partition: c.ID(), Epoch: n.Epoch, Seq: n.Seq, Keys: int64(n.Keys), Expiring: int64(n.Expiring)})
 			}
 		}

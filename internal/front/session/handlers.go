@@ -97,6 +97,11 @@ func (s *session) batonAdmin(args [][]byte) bool {
 		s.Out.Error("NOPERM this operation needs the admin right")
 		return true
 	}
+	user, limits := s.Client.Labels().User, s.Client.Limits
+	if limits != nil && (q.Op == admin.OpLog || q.Op == admin.OpPast) {
+		s.Out.Error("NOPERM User " + user + " is limited, and this shows everyone's load")
+		return true
+	}
 	const statusRowBytes = 512 // as it is encoded, and then copied
 	if m := s.Env.Map(); q.Op == admin.OpStatus && m != nil && !s.Working.Ask(statusRowBytes*(len(m.Entries)+4*len(m.Nodes))) {
 		return false
@@ -104,6 +109,9 @@ func (s *session) batonAdmin(args [][]byte) bool {
 	q.KeyNames, q.ToolLevel = s.Client.Rights&auth.Admin != 0, max(q.ToolLevel, format.Level3)
 	s.Offload(s.Host.Go, func(out *resp.Writer) func() {
 		result, err := s.Env.Admin(q)
+		if status, ok := result.(*admin.Status); ok && limits != nil {
+			result = status.WithoutTotals(limits.AllowsAllOf, func(name string) bool { return command.NameRefusal(s.srv.users(), user, limits, name) == "" })
+		}
 		var b []byte
 		if err == nil {
 			b, err = json.Marshal(result)

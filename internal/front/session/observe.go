@@ -68,7 +68,11 @@ func (s *session) batonGateway(args [][]byte) bool {
 	if l := s.Client.Labels(); l.LoggedIn {
 		report.User = l.User
 	}
-	s.giveFigures(gateway.Figures{Totals: s.Env.Totals(), Stopped: s.Env.Controller() == 0})
+	totals := new(admin.Totals) // whose time says that there are none
+	if s.Client.Limits == nil {
+		totals = s.Env.Totals()
+	}
+	s.giveFigures(gateway.Figures{Totals: totals, Stopped: s.Env.Controller() == 0})
 	s.srv.gatewaysMu.Lock()
 	defer s.srv.gatewaysMu.Unlock()
 	s.srv.gateways[s.Client.ID], s.isGateway = gatewayReport{*report.Gateway, s.Request.Now}, true
