@@ -140,7 +140,7 @@ func (s *shard) follow(ctx, linking context.Context, p redisio.Primary) (err err
 	switch words := strings.Fields(answer); {
 	case len(words) == 3 && words[0] == "+FULLRESYNC":
 		offset := redisio.Int([]byte(words[2]))
-		if stream, err = s.loadSnapshot(ctx, in, p.Addr); err != nil {
+		if stream, err = s.loadSnapshot(in, p.Addr); err != nil {
 			return err
 		}
 		s.streamID, s.offset, s.lastWrite, s.deletions, s.transaction = words[1], offset, offset, deletions{}, nil
@@ -225,7 +225,7 @@ func readLine(in *bufio.Reader, addr string) (string, error) {
 
 // loadSnapshot replaces the shard's keys, and returns the stream that follows them. A snapshot comes behind "$" and its
 // length, or between "$EOF:" and a mark, and that mark again.
-func (s *shard) loadSnapshot(ctx context.Context, in *bufio.Reader, addr string) (io.Reader, error) {
+func (s *shard) loadSnapshot(in *bufio.Reader, addr string) (io.Reader, error) {
 	if len(s.written) > 0 {
 		if err := s.keep("it cannot resume its stream, and may have lost or flushed keys meanwhile"); err != nil {
 			return nil, err
