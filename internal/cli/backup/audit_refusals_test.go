@@ -33,7 +33,7 @@ func TestAnAuditTellsARefusedObjectFromARefusingBucket(t *testing.T) {
 			if err := last.write(t.Context(), store); err != nil {
 				t.Fatal(err)
 			}
-			if err := witness(t.Context(), store, last.Name); err != nil {
+			if err := witness(t.Context(), store, last.Name, markName{}); err != nil {
 				t.Fatal(err)
 			}
 			refuseAll := func(r *buckettest.Request) { r.Answer(c.refusal) }

@@ -83,7 +83,7 @@ func TestAnAuditTakesAnUnreadableObjectForLost(t *testing.T) {
 	if err := last.write(t.Context(), store); err != nil {
 		t.Fatal(err)
 	}
-	if err := witness(t.Context(), store, last.Name); err != nil {
+	if err := witness(t.Context(), store, last.Name, markName{}); err != nil {
 		t.Fatal(err)
 	}
 	u := &audit{store: badSectors{store, last.Snapshots}}

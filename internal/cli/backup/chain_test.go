@@ -13,7 +13,7 @@ func TestAStalledArchiversMarkHidesNoLaterOne(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if err := witness(t.Context(), store, markName{4, 60, 60, 1, false}); err != nil {
+	if err := witness(t.Context(), store, markName{4, 60, 60, 1, false}, markName{}); err != nil {
 		t.Fatal(err)
 	}
 	c, err := listChain(t.Context(), store)
@@ -33,7 +33,7 @@ func TestAStalledArchiversMarkHidesNoLaterOne(t *testing.T) {
 func TestOnlyAMarkThatARestoreInsistsOnIsReported(t *testing.T) {
 	store := objects.Folder(t.TempDir())
 	for _, c := range []struct{ number, ms, wantMs int64 }{{4, 60, 60}, {4, 70, 70}, {4, 65, 70}, {2, 80, 70}, {5, 90, 90}} {
-		err := witness(t.Context(), store, markName{c.number, c.ms, c.ms, 1, false})
+		err := witness(t.Context(), store, markName{c.number, c.ms, c.ms, 1, false}, markName{})
 		if w, _ := witnessed(t.Context(), store); w.SteadyMs != c.wantMs || (err == nil) != (c.ms == c.wantMs) {
 			t.Errorf("after mark %d of %d, the witness is of %d, with error %v", c.number, c.ms, w.SteadyMs, err)
 		}

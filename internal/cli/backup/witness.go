@@ -3,6 +3,10 @@ package backup
 import (
 	"context"
 	"errors"
+	"path"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.com/baton/internal/cli/objects"
 )
@@ -14,16 +18,17 @@ import (
 var errOutrun = errors.New("another process has stored a newer mark")
 
 // witness makes a stored mark the newest that a restore insists on. If there is a newer one it fails, so that
-// nobody reports a mark which a restore would pass over.
-func witness(ctx context.Context, store objects.Store, mark markName) error {
+// nobody reports a mark which a restore would pass over. last is the one that this process witnessed before, if any.
+func witness(ctx context.Context, store objects.Store, mark, last markName) error {
 	if err := objects.Write(ctx, store, mark.in(newestFolder), nil); err != nil {
 		return err
 	}
+	names, err := listWitnesses(ctx, store, mark, last)
+	if err != nil {
+		return err
+	}
 	var newest markName
-	for name, err := range store.List(ctx, newestFolder, "") {
-		if err != nil {
-			return err
-		}
+	for _, name := range names {
 		n, finished := parseMarkName(newestFolder, name)
 		if finished && newerFirst(n, newest) < 0 { // the forks of one number are listed oldest first
 			n, name, newest = newest, newest.in(newestFolder), n
@@ -38,6 +43,28 @@ func witness(ctx context.Context, store objects.Store, mark markName) error {
 		return errOutrun
 	}
 	return nil
+}
+
+// listWitnesses keeps to the folder of a mark's thousand, if that must have them all. A bucket with versioning has a
+// marker for each witness that was ever deleted, and a listing passes over every one under its prefix.
+func listWitnesses(ctx context.Context, store objects.Store, mark, last markName) ([]string, error) {
+	thousand := func(n markName) string { return path.Dir(n.in(newestFolder)) + "/" }
+	if last.Number == 0 || thousand(last) != thousand(mark) {
+		return listPrefix(ctx, store, newestFolder)
+	}
+	var near []string
+	var forks []markName
+	var both errgroup.Group
+	both.Go(func() (err error) { near, err = listPrefix(ctx, store, thousand(mark)); return err })
+	both.Go(func() (err error) { forks, err = newestMarks(ctx, store); return err })
+	if err := both.Wait(); err != nil {
+		return nil, err
+	}
+	// The last one left no older witness, and a newer one needs a newer mark, and goes on to delete the last.
+	if slices.Contains(near, last.in(newestFolder)) && len(forks) > 0 && thousand(forks[0]) == thousand(mark) {
+		return near, nil
+	}
+	return listPrefix(ctx, store, newestFolder)
 }
 
 // witnessed returns the zero name if there is no witness.

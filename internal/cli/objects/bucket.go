@@ -11,8 +11,11 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/smithy-go/logging"
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/encrypt"
@@ -21,29 +24,19 @@ import (
 // bucket is a Store under a prefix of an S3 bucket. The library tries each request ten times, at most a second apart,
 // until its reply begins. It sends an object of over 16 MiB in parts, which it sizes to stay within S3's 10,000.
 type bucket struct {
-	client       *minio.Client
+	host         string
+	options      minio.Options
+	client       atomic.Pointer[regionalClient]
 	name, prefix string
 	encryption   encrypt.ServerSide // nil for the bucket's default
+	unsigned     bool
 }
 
-var errURL = errors.New("give a folder, or a bucket as s3://BUCKET/PATH, which may end with ?sse=s3 or ?kms-key=ID")
+var errURL = errors.New("give a folder, or a bucket as s3://BUCKET/PATH, which may end with ?sse=s3, ?kms-key=ID or ?unsigned=true")
 
 // openBucket takes the endpoint, the region and the credentials from where AWS's own tools do.
 func openBucket(dest string, stall time.Duration) (Store, error) {
-	u, err := url.Parse(dest)
-	if err != nil || u.Scheme != "s3" || u.Host == "" || u.User != nil || u.Fragment != "" {
-		return nil, errURL
-	}
-	b := &bucket{name: u.Host, prefix: strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")}
-	switch query := u.Query(); {
-	case u.RawQuery == "":
-	case u.RawQuery == "sse=s3":
-		b.encryption = encrypt.NewSSE()
-	case len(query) == 1 && query.Get("kms-key") != "":
-		b.encryption, err = encrypt.NewSSEKMS(query.Get("kms-key"), nil)
-	default:
-		err = errURL
-	}
+	b, err := parseBucket(dest)
 	if err != nil {
 		return nil, err
 	}
@@ -51,19 +44,50 @@ func openBucket(dest string, stall time.Duration) (Store, error) {
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || len(endpoint.Path) > 1 {
 		return nil, errors.New("AWS_ENDPOINT_URL must be https://HOST[:PORT], or the same with http")
 	}
-	sources := []credentials.Provider{new(credentials.EnvAWS), new(credentials.FileAWSCredentials)}
-	if !strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "true") {
-		sources = append(sources, new(credentials.IAM))
+	settings, err := config.LoadDefaultConfig(context.Background(), config.WithLogger(logging.Nop{}))
+	if err != nil {
+		return nil, fmt.Errorf("read the AWS settings: %w", err)
 	}
 	transport, err := newTransport(endpoint.Scheme == "https", stall)
 	if err != nil {
 		return nil, err
 	}
-	b.client, err = minio.New(endpoint.Host, &minio.Options{
-		Creds: credentials.NewChainCredentials(sources), Secure: endpoint.Scheme == "https", Transport: wholeReplies{transport},
-		Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
-	})
-	return b, err
+	b.host, b.options = endpoint.Host, minio.Options{Secure: endpoint.Scheme == "https", Transport: wholeReplies{transport}}
+	b.options.Creds = credentials.New(awsCredentials{settings.Credentials})
+	if b.unsigned {
+		b.options.Creds = credentials.NewStatic("", "", "", credentials.SignatureAnonymous)
+	}
+	return b, b.moveTo(settings.Region)
+}
+
+func parseBucket(dest string) (*bucket, error) {
+	u, err := url.Parse(dest)
+	if err != nil || u.Scheme != "s3" || u.Host == "" || u.User != nil || u.Fragment != "" {
+		return nil, errURL
+	}
+	query, err := url.ParseQuery(u.RawQuery)
+	if err != nil {
+		return nil, errURL
+	}
+	b := &bucket{name: u.Host, prefix: strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")}
+	for name, values := range query {
+		switch value := values[0]; {
+		case len(values) > 1:
+			err = errURL
+		case name == "unsigned" && value == "true":
+			b.unsigned = true
+		case name == "sse" && value == "s3" && b.encryption == nil:
+			b.encryption = encrypt.NewSSE()
+		case name == "kms-key" && value != "" && b.encryption == nil:
+			b.encryption, err = encrypt.NewSSEKMS(value, nil)
+		default:
+			err = errURL
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return b, nil
 }
 
 func (b *bucket) Path(name string) string { return "s3://" + b.name + "/" + b.prefix + name }
@@ -93,37 +117,63 @@ func (b *bucket) Put(ctx context.Context, name string, write func(io.Writer) err
 	}
 	size, err := file.Seek(0, io.SeekCurrent)
 	if err == nil {
-		_, err = b.client.PutObject(ctx, b.name, b.prefix+name, io.NewSectionReader(file, 0, size), size,
-			minio.PutObjectOptions{ServerSideEncryption: b.encryption, SendContentMd5: true})
+		err = b.persist(ctx, func(c *minio.Client) error {
+			_, err := c.PutObject(ctx, b.name, b.prefix+name, io.NewSectionReader(file, 0, size), size,
+				minio.PutObjectOptions{ServerSideEncryption: b.encryption, SendContentMd5: true})
+			return err
+		})
 	}
 	return b.explain(name, err)
 }
 
 func (b *bucket) List(ctx context.Context, folder, after string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		const firstPage = 4 // most callers want only the first name, and a whole page has a thousand
-		options := minio.ListObjectsOptions{Prefix: b.prefix + folder, Recursive: true, MaxKeys: firstPage}
-		if after != "" {
-			options.StartAfter = b.prefix + after
-		}
-		for more, seen := true, 0; more; options.MaxKeys = 0 {
-			more = false
-			for o := range b.client.ListObjectsIter(ctx, b.name, options) {
-				if !yield(strings.TrimPrefix(o.Key, b.prefix), b.explain(folder, o.Err)) {
+		last := after
+		for size := 4; ; size = 1000 { // most callers want only the first name
+			page, err := b.listPage(ctx, folder, last, size)
+			if err != nil {
+				yield("", b.explain(folder, err))
+				return
+			}
+			for _, last = range page {
+				if !yield(last, nil) {
 					return
 				}
-				if seen++; seen == firstPage {
-					options.StartAfter, more = o.Key, true
-					break
-				}
 			}
-		}
-		if ctx.Err() != nil { // the library then ends as if it had listed all
-			yield("", ctx.Err())
+			if len(page) < size {
+				return
+			}
 		}
 	}
 }
 
+// listPage returns fewer names than that only at the folder's end.
+func (b *bucket) listPage(ctx context.Context, folder, after string, size int) (page []string, _ error) {
+	options := minio.ListObjectsOptions{Prefix: b.prefix + folder, Recursive: true, MaxKeys: size}
+	if after != "" {
+		options.StartAfter = b.prefix + after
+	}
+	err := b.persist(ctx, func(c *minio.Client) error {
+		page = nil
+		for o := range c.ListObjectsIter(ctx, b.name, options) {
+			if o.Err != nil {
+				return o.Err
+			}
+			if page = append(page, strings.TrimPrefix(o.Key, b.prefix)); len(page) == size {
+				break
+			}
+		}
+		return ctx.Err() // the library then ends as if it had listed all
+	})
+	return page, err
+}
+
 func (b *bucket) Delete(ctx context.Context, name string) error {
-	return b.explain(name, b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{}))
+	err := b.explain(name, b.persist(ctx, func(c *minio.Client) error {
+		return c.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{})
+	}))
+	if errors.Is(err, fs.ErrNotExist) { // Google's store says so, where S3 succeeds
+		return nil
+	}
+	return err
 }

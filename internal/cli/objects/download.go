@@ -25,7 +25,11 @@ func (b *bucket) Get(ctx context.Context, name string) (io.ReadCloser, error) {
 		if offset > 0 {
 			options.Set("Range", fmt.Sprintf("bytes=%d-", offset))
 		}
-		body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, options)
+		var body io.ReadCloser
+		err := b.persist(ctx, func(c *minio.Client) (err error) {
+			body, _, _, err = minio.Core{Client: c}.GetObject(ctx, b.name, b.prefix+name, options)
+			return err
+		})
 		return body, b.explain(name, err)
 	}
 	body, err := from(0)
