@@ -219,5 +219,11 @@ func (a *Agent) lastRunsClock(start time.Duration, from []partmap.NodeID, now ho
 	if slices.Contains(from, a.self.Node) {
 		votes = append(votes, byMachine)
 	}
-	return max(medianAfter(votes, passed, a.Timing.ClockStep), passed)
+	voted := medianAfter(votes, passed, a.Timing.ClockStep)
+	// A node that was paused with its clock stopped passes on readings that are behind, and those make a later stop seem
+	// longer. So votes add to the machine's count only if that is by a wall clock which seems to have been set back.
+	if _, stayedUp := a.host.Uptime().Since(t.Uptime); stayedUp || byMachine >= start-inStep {
+		voted = min(voted, byMachine)
+	}
+	return max(voted, passed)
 }
