@@ -9,7 +9,7 @@ const [host, port] = addr.split(':');
 /** @type {typeof import('ioredis')} */
 const { Cluster } = require(key.endsWith('5') ? require.resolve('ioredis', { paths: [require.resolve('bull')] }) : 'ioredis');
 
-// No server keeps the order across a new map, or a gap of 20 ms (docs/known-issues.md). So at either, the stream
+// No server keeps the order across a new map, or a gap of 20 ms (docs/clients.md). So at either, the stream
 // waits for its replies before it goes on.
 const gapMs = 20;
 

@@ -1,7 +1,7 @@
 # count.rb ADDR KEY sends pipelines of INCRs through redis-rb's cluster client.
 require 'redis'
 
-# It writes each command by itself, and repeats a pipeline of which a part is 20 ms late (docs/known-issues.md).
+# It writes each command by itself, and repeats a pipeline of which a part is 20 ms late (docs/clients.md).
 # So this counts how often the machine has held it up for that long.
 module Lateness
   class << self
