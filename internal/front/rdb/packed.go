@@ -6,11 +6,11 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-// A small collection is packed into one string, in one of three forms. A packing yields its entries.
+// A small collection is packed into one string, in one of four forms. A packing yields its entries.
 // Only the servers' own walks backwards need some of their fields, and those are passed over.
 type packing func(in *input, yield func([]byte))
 
-// endOfEntries closes a ziplist or a listpack.
+// endOfEntries closes a zipmap, a ziplist or a listpack.
 const endOfEntries = 0xff
 
 // packed reads a string in which each item has so many entries: its name, its value or score, and its deadline.
@@ -57,6 +57,24 @@ func intset(in *input, yield func([]byte)) {
 	}
 	for ; count > 0 && in.err == nil; count-- {
 		yield(in.text(in.signed(int(width))))
+	}
+}
+
+// | count: 1 | pairs | 0xff |, where a pair is | length | field | length | spare bytes: 1 | value | those bytes |
+func zipmap(in *input, yield func([]byte)) {
+	const long = 0xfe // four bytes follow
+	length := func(first byte) int {
+		if first == long {
+			return int(in.little(4))
+		}
+		return int(first)
+	}
+	in.skip(1)
+	for first := in.byte(); first != endOfEntries && in.err == nil; first = in.byte() {
+		yield(in.take(length(first)))
+		valueBytes, spare := length(in.byte()), in.little(1)
+		yield(in.take(valueBytes))
+		in.skip(spare)
 	}
 }
 

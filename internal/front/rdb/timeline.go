@@ -76,7 +76,8 @@ func (t *timelineReader) read() {
 		t.id() // the first
 		head.MaxDeleted, head.Count = t.id(), max(int64(t.length()), length)
 	}
-	t.require(length == t.entries && !head.ID.Before(t.last), "entries that do not match its length or last id")
+	// Before Redis 5.0 was released, deleting an entry could leave the length too high.
+	t.require((length == t.entries || t.edition == 1 && length > t.entries) && !head.ID.Before(t.last), "entries that do not match its length or last id")
 	t.emitRow(&head)
 	groups := map[string]bool{}
 	for range t.counted {

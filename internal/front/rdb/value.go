@@ -39,6 +39,7 @@ var layouts = [...]layout{
 	plainHash:      {typ: record.Hash, read: (*decoder).fields},
 	plainSortedSet: {typ: record.SortedSet, read: (*decoder).binaryScores},
 	7:              {lacks: "a module's type", read: (*decoder).skipModule},
+	9:              {typ: record.Hash, read: packed(zipmap, 2)},
 	10:             {typ: record.List, read: packed(ziplist, 1)},
 	11:             {typ: record.Set, read: packed(intset, 1)},
 	12:             {typ: record.SortedSet, read: packed(ziplist, 2)},
@@ -56,7 +57,9 @@ var layouts = [...]layout{
 var (
 	valkeyLayouts = map[byte]layout{timedHash: {typ: record.Hash, read: (*decoder).valkeyTimedFields}}
 	redisLayouts  = map[byte]layout{
-		24: {typ: record.Hash, read: (*decoder).redisTimedFields},
+		22: {typ: record.Hash, read: func(d *decoder) { d.redisTimedFields(1) }}, // these two are from 7.4's release candidates
+		23: {typ: record.Hash, read: packed(listpack, 3)},
+		24: {typ: record.Hash, read: func(d *decoder) { d.redisTimedFields(d.signed(8)) }},
 		25: {typ: record.Hash, read: func(d *decoder) { d.skip(8); packed(listpack, 3)(d) }},
 		26: timelineLayout(4),
 		27: timelineLayout(5),
@@ -195,8 +198,7 @@ func (d *decoder) valkeyTimedFields() {
 }
 
 // redisTimedFields count each deadline from just before the earliest.
-func (d *decoder) redisTimedFields() {
-	earliest := d.signed(8)
+func (d *decoder) redisTimedFields(earliest int64) {
 	for range d.counted {
 		var deadline int64
 		if n := d.length(); n > 0 {
