@@ -17,49 +17,7 @@ import (
 // once the earlier ones on its partitions are answered, and the later ones there wait for it. A write that was answered
 // UNKNOWN may still run, so for this purpose it counts as unanswered until its partition has said what became of it.
 
-const (
-	// maxCandidates is how many of a crossing's slots may become its home.
-	maxCandidates = 2 * once.MaxPartitions
-)
-
 var errTooManyPartitions = fmt.Sprintf("CROSSSLOT The keys of a transaction, script or command may be in at most %d partitions", once.MaxPartitions)
-
-// span is where a crossing's keys are.
-type span struct {
-	partitions []int // in order
-	slots      []int // the first few
-}
-
-func (s *span) add(slot int, settings *partmap.Settings) {
-	s.addPartition(int(settings.PartitionOf(slot)))
-	s.addCandidate(slot)
-}
-
-func (s *span) addPartition(p int) {
-	if i, has := slices.BinarySearch(s.partitions, p); !has {
-		s.partitions = slices.Insert(s.partitions, i, p)
-	}
-}
-
-func (s *span) addCandidate(slot int) {
-	if len(s.slots) < maxCandidates && !slices.Contains(s.slots, slot) {
-		s.slots = append(s.slots, slot)
-	}
-}
-
-func (s *span) merge(other *span) {
-	for _, p := range other.partitions {
-		s.addPartition(p)
-	}
-	for _, slot := range other.slots {
-		s.addCandidate(slot)
-	}
-}
-
-func (s *span) has(partition int) bool {
-	_, has := slices.BinarySearch(s.partitions, partition)
-	return has
-}
 
 // crossing is one that has started.
 type crossing struct {
