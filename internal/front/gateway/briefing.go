@@ -141,6 +141,8 @@ func (o *ownCluster) inherit(b *Briefing) (err error) {
 	o.with(func(p *public.Pin) {
 		switch own := p.Identity(); {
 		case b.Cluster == "":
+		case own.Cluster == "" && !o.wants(public.Identity{Cluster: b.Cluster, History: b.History}):
+			err = wrongCluster(o.wanted, b.Cluster)
 		case own.Cluster == "":
 			p.Choose(public.Identity{Cluster: b.Cluster, History: b.History})
 			p.SetNodes(b.Nodes)

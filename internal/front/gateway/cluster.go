@@ -20,6 +20,8 @@ const refusalTime = 5 * time.Second
 
 // ownCluster says which cluster is the gateway's, and where its nodes are. All workers share it.
 type ownCluster struct {
+	wanted string // Config.Cluster
+
 	mu  rank.Mutex[rank.Leaf]
 	pin *public.Pin
 	// refused has the addresses that last led to another cluster.
@@ -56,11 +58,21 @@ func (o *ownCluster) knows(addr string) (known bool) {
 	return known
 }
 
+// wants reports whether the gateway may begin with a cluster.
+func (o *ownCluster) wants(id public.Identity) bool {
+	return o.wanted == "" || o.wanted == id.Cluster || o.wanted == id.History
+}
+
 // admit also reports whether the gateway has gone over to a restore.
 func (o *ownCluster) admit(addr string, id public.Identity, now host.Instant) (restored bool, err error) {
 	o.with(func(p *public.Pin) {
 		before := p.Identity()
-		err = p.Admit(addr, id, time.Unix(0, 0).Add(now.Sub(0)))
+		if before.Cluster == "" && !o.wants(id) {
+			p.Missed(addr) // so that it has no say among the seeds
+			err = &public.WrongClusterError{Addr: addr, Got: id, Want: public.Identity{Cluster: o.wanted}}
+		} else {
+			err = p.Admit(addr, id, time.Unix(0, 0).Add(now.Sub(0)))
+		}
 		restored = before.Cluster != "" && before != p.Identity()
 		if delete(o.refused, addr); otherCluster(err) {
 			o.refused[addr] = refusal{err, now}

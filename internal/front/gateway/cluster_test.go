@@ -139,6 +139,28 @@ func TestANewClusterAtTheSameAddressesIsRefused(t *testing.T) {
 	}
 }
 
+func TestAGatewayThatIsGivenItsClusterStartsWithNoOther(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	w.dial().says("SET seat ada", "+OK")
+	status, b, seeds := w.settle(), w.backUp(), w.config.Nodes
+	w.stranger(w.NewMachine("retired"))
+	w.config.Cluster = status.Cluster
+	w.restartGateway(append(seeds, "retired:7000")...)
+	w.dial().says("GET seat", `$"ada"`)
+
+	w.wipe()
+	w.found(partitions)
+	w.config.Cluster = status.History
+	w.restartGateway(seeds...)
+	w.dial().says("GET seat", "-UNAVAILABLE The gateway has no map of the cluster: n…")
+	if err := w.readiness(); err == nil || !strings.Contains(err.Error(), "another cluster") {
+		t.Errorf("the readiness is %v", err)
+	}
+
+	w.restore(b)
+	w.dial().says("GET seat", `$"ada"`)
+}
+
 func TestAnotherClusterAtASeedIsNotUsedWhileTheOwnIsDown(t *testing.T) {
 	w := newWorld(t, gateway.Config{})
 	w.restartGateway(append(w.config.Nodes, "retired:7000")...)

@@ -96,13 +96,3 @@ func TestKnownIssueClientsThatDoNotReadStopPopsOfLargeElements(t *testing.T) {
 	reply := c.says("RPUSH other "+strings.Repeat("v", 100<<10), ":1").send("LPOP other").next().String()
 	known.Issue(t, strings.HasPrefix(reply, "-"), "LPOP got %.50s", reply)
 }
-
-func TestKnownIssueAGatewayThatStartsTakesAnyClusterAtItsAddresses(t *testing.T) {
-	w := newWorld(t, gateway.Config{})
-	w.dial().says("SET seat ada", "+OK")
-	w.wipe()
-	w.found(partitions)
-	w.restartGateway(w.config.Nodes...)
-	seat := w.dial().send("GET seat").next()
-	known.Issue(t, seat.String() == "_", "GET gave %s", seat)
-}
