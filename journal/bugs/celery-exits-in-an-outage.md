@@ -21,4 +21,4 @@
 A busy worker has a write on its way when the outage begins, and exits at its `UNKNOWN`. Whatever Celery survives there, redis-py answers by sending the write again. So no reply both keeps the worker and keeps P8, and only waiting does.
 A second reader checked the argument, but did not repeat the trials. It covers busy workers only: by the table, `LOADING` for a pop that was never sent might keep an idle one.
 
-**Tests.** `celery_exits_in_an_outage.py` and `celery_drops_a_job_in_an_outage.py`, in `e2e/known`.
+**Tests.** `e2e/known/celery_exits_in_an_outage.py`. The dropped job has [its own entry](celery-dropped-a-job-in-an-outage.md).

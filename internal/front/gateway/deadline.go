@@ -36,7 +36,7 @@ func (c *client) fixDue() {
 // nextTimeout returns when a command that starts now times out, and how long the client had worked when that timeout began.
 // If it has waited for other commands rather than for its own partition, it gets long enough for a healthy one to answer.
 func (c *client) nextTimeout() (due host.Instant, worked time.Duration) {
-	switch now, timeout := c.worker.now, c.worker.cfg.Timeout; {
+	switch now, timeout := c.worker.now, c.timeout(); {
 	case c.held.ended < now:
 		return now.Add(timeout), c.worked
 	case c.held.ended == host.Never && c.held.began == c.waiting.heldAt:
@@ -69,14 +69,14 @@ func (c *client) putOff(due host.Instant, worked time.Duration, q *queue) host.I
 	if q != nil && !q.isLane() { // a crossing starts only once those before it are answered
 		since = min(since, q.answeredAt)
 	}
-	return max(due, min(due.Add(c.worked-worked), since.Add(c.worker.cfg.Timeout)))
+	return max(due, min(due.Add(c.worked-worked), since.Add(c.timeout())))
 }
 
 // oldestWait returns how much of its timeout the oldest unanswered command has used, if there is one.
 func (c *client) oldestWait() (waited time.Duration, waits bool) {
 	switch {
 	case c.head != nil:
-		return c.worker.cfg.Timeout - c.headDue().Sub(c.worker.now), true
+		return c.timeout() - c.headDue().Sub(c.worker.now), true
 	case c.held.ended == host.Never:
 		return c.worker.now.Sub(c.held.began), true
 	}
@@ -86,7 +86,7 @@ func (c *client) oldestWait() (waited time.Duration, waits bool) {
 // resumeWait counts the time for which the client's input has waited at another gateway.
 func (c *client) resumeWait(waited time.Duration) {
 	if waited > 0 {
-		c.held = held{c.worker.now.Add(-min(waited, c.worker.cfg.Timeout)), host.Never, c.worked}
+		c.held = held{c.worker.now.Add(-min(waited, c.timeout())), host.Never, c.worked}
 		c.backlogSince = c.held.began.Add(c.worker.cfg.Timeout / 20) // which leaves time for a first map
 	}
 }
@@ -104,5 +104,38 @@ func (c *client) noteWork(took time.Duration) {
 // waitedOutAnOutage reports that the next command has had its time in a long pipeline, which would otherwise take one
 // timeout after another. Nearly all of it will do, since a pipeline's commands may arrive a moment apart.
 func (c *client) waitedOutAnOutage(q *queue) bool {
-	return q.late && c.worker.now.Sub(c.backlogSince) >= c.worker.cfg.Timeout*19/20
+	return q.late && c.worker.now.Sub(c.backlogSince) >= c.timeout()*19/20
+}
+
+// timeout is that of the client's commands.
+func (c *client) timeout() time.Duration {
+	if c.account == nil {
+		return c.worker.cfg.Timeout
+	}
+	return c.account.timeout
+}
+
+func (w *worker) timeoutOf(user string) time.Duration {
+	if w.draining.Load() {
+		return w.cfg.Timeout
+	}
+	return max(w.cfg.UserTimeouts[user], w.cfg.Timeout)
+}
+
+// endUserTimeouts leaves no command more than the gateway's own timeout, so that each is answered before a drain ends.
+func (w *worker) endUserTimeouts() {
+	latest := w.now.Add(w.cfg.Timeout)
+	for _, c := range w.roster.All() {
+		if c.worker != w || c.timeout() == w.cfg.Timeout {
+			continue
+		}
+		for r := c.head; r != nil; r = r.next {
+			r.due = min(r.due, latest)
+		}
+		c.waiting.due, c.waiting.until = min(c.waiting.due, latest), min(c.waiting.until, latest)
+		c.task.Post()
+	}
+	for _, a := range w.accounts {
+		a.timeout = w.cfg.Timeout
+	}
 }

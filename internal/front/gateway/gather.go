@@ -74,12 +74,12 @@ func (g *gather) renew() {
 	w, r := g.client.worker, g.whole
 	switch gap := w.now.Sub(g.renewedAt); {
 	case !r.writes():
-		r.due = w.now.Add(w.cfg.Timeout)
+		r.due = w.now.Add(g.client.timeout())
 	case gap < w.cfg.Timeout/4:
 		r.due = r.due.Add(gap)
 	}
 	widths := time.Duration((len(g.parts) - 1) / max(g.width, sweepWidth))
-	g.renewedAt, r.due = w.now, min(r.due, g.firstDue.Add(widths*w.cfg.Timeout))
+	g.renewedAt, r.due = w.now, min(r.due, g.firstDue.Add(widths*g.client.timeout()))
 }
 
 // begin queues as many parts as may be.
@@ -90,7 +90,7 @@ func (g *gather) begin() {
 			g.renew()
 		}
 		// Only the whole times out. A congested link sends by this time, and must not let later commands' parts pass.
-		p.proto, p.due = g.whole.proto, g.client.worker.now.Add(g.client.worker.cfg.Timeout)
+		p.proto, p.due = g.whole.proto, g.client.worker.now.Add(g.client.timeout())
 		if p.weight > 0 {
 			p.queue.windowFor(max(p.weight, g.textBytes)).add(p.request, p.weight, g.client.worker.now)
 		}

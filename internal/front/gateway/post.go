@@ -127,7 +127,7 @@ func (q *queue) postmark(r *request) bool {
 }
 
 func (q *queue) addLetter(r *request, p *post) {
-	r.post, r.due = p, q.account.now.Add(q.account.cfg.Timeout)
+	r.post, r.due = p, q.account.now.Add(q.account.timeout)
 	p.left++
 	if q.letters.bytes == 0 {
 		q.letters.due = r.due

@@ -43,7 +43,7 @@ func (q *queue) noteRunning(a *once.Answer) {
 
 // renewTimeout starts that of the head's client afresh.
 func (q *queue) renewTimeout() {
-	due := q.account.now.Add(q.account.cfg.Timeout)
+	due := q.account.now.Add(q.account.timeout)
 	for r, c := q.head, q.head.client; r != nil && c != nil; r = r.after {
 		if r.client == c {
 			r.due = max(r.due, due)

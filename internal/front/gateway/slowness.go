@@ -16,7 +16,7 @@ import (
 
 // giveUpAt is when to stop waiting for the client's oldest request.
 func (c *client) giveUpAt() host.Instant {
-	r, due, timeout := c.head, c.headDue(), c.worker.cfg.Timeout
+	r, due, timeout := c.head, c.headDue(), c.timeout()
 	if c.worker.now < due || !r.wouldBeInDoubt() {
 		return due
 	}

@@ -91,7 +91,7 @@ type change struct {
 func (s *Subscriber) start(what Change) {
 	l := s.account.listening()
 	l.serial++
-	c := &change{Change: what, subscriber: s, serial: l.serial, due: s.account.now.Add(s.account.cfg.Timeout)}
+	c := &change{Change: what, subscriber: s, serial: l.serial, due: s.account.now.Add(s.account.timeout)}
 	c.mayRenew = !c.ends && (len(s.topics) == 0 || s.account.now < s.since.Add(startTime))
 	switch s.limits, s.proto = c.limits, c.proto; {
 	case !c.ends && len(c.topics) > maxNames:
