@@ -83,20 +83,6 @@ func TestKnownIssueAReadPassesASubscriptionAtAHandover(t *testing.T) {
 	known.Issue(t, count.String() == ":0", "PUBLISH gave %s", count)
 }
 
-// journal/bugs/arriving-subscriber-counted-too-soon.md
-func TestKnownIssueASubscriberIsCountedBeforeItHears(t *testing.T) {
-	w := newWorld(t, gateway.Config{})
-	publisher := w.dialer("news")().says("PUBLISH news 0", ":0")
-	w.Slow(w.active(w.keyApartFrom("news")), w.front, 100*ms, 0)
-	sub := w.dial().send("PSUBSCRIBE n*")
-	w.pass(50 * ms)
-	count := publisher.send("PUBLISH news first").next()
-	sub.expect("*[…")
-	publisher.says("PUBLISH news second", ":1")
-	heard := sub.next().Parts[3].Text
-	known.Issue(t, count.String() == ":1" && heard == "second", "the first PUBLISH gave %s, and the subscriber began with the %s", count, heard)
-}
-
 // journal/bugs/message-waited-for-a-script.md
 func TestKnownIssueMailWaitsBehindADirectMessageThatWaitsForAScript(t *testing.T) {
 	w := newWorld(t, gateway.Config{})

@@ -49,17 +49,6 @@ func TestKnownIssueAReadPassesASubscriptionOnAnotherGateway(t *testing.T) {
 	known.Issue(t, count.String() == ":0", "PUBLISH gave %s", count)
 }
 
-func TestKnownIssueASubscriberIsUncountedWhileItsLinkIsReplaced(t *testing.T) {
-	w := newWorld(t, gateway.Config{})
-	sub, publisher, home := w.dial().says("SUBSCRIBE news", "*[…"), w.dialer("news"), w.active("news")
-	w.Slow(w.front, home, 100*ms, 0)
-	resetLinks(home.Process())
-	w.pass(10 * ms)
-	count := publisher().send("PUBLISH news x").next()
-	sub.expect(message("news", "x"))
-	known.Issue(t, count.String() == ":0", "PUBLISH gave %s, and one subscriber heard it", count)
-}
-
 func TestKnownIssueADrainCutsAPipelineThatStallsForLong(t *testing.T) {
 	w := newWorld(t, gateway.Config{})
 	c := w.dial().send("INCR a") // the first part of a pipeline

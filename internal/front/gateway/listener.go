@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/pubsub"
@@ -26,7 +27,7 @@ type listener struct {
 	account *account
 	name    string // by which a node tells that a link replaces another
 	task    *loop.Task
-	index   pubsub.Index[*Subscriber]
+	index   pubsub.Index[subscription]
 	quota   pubsub.Quota
 	feeds   []feed // by partition
 	// wide has the topics that may have messages in any partition, and wideKeys counts those of key events.
@@ -38,9 +39,9 @@ type listener struct {
 	serial    uint64 // the last tag or ask
 	refreshAt host.Instant
 	shedAt    host.Instant
-	changes   []*change                     // in the order of their deadlines
-	renewals  []*change                     // likewise, those that wait less
-	dropped   []*pubsub.Member[*Subscriber] // that are still in the index
+	changes   []*change // in the order of their deadlines
+	renewals  []*change // likewise, those that wait less
+	dropped   []*member // that are still in the index
 	backlog
 	moves
 }
@@ -124,32 +125,39 @@ func (l *listener) sources(t pubsub.Topic) []feed {
 	return l.feeds[:l.account.settings.Partitions]
 }
 
-// recount tells the nodes how many subscribers a topic has now, and of the move that has changed that, if any.
-func (l *listener) recount(t pubsub.Topic, moves ...subscriberMove) {
-	e := l.index.Find(t)
+// list keeps a topic among those of its sources for as long as it is in the index.
+func (l *listener) list(t pubsub.Topic) {
 	slot, keys := t.Source()
 	topics, keyTopics := l.wide, &l.wideKeys
-	switch {
-	case slot == pubsub.Everywhere && l.namesLimits:
-		l.untold[t] = true
-	case slot == pubsub.Everywhere:
-		l.tellAll(t, moves...)
-	default:
+	if slot != pubsub.Everywhere {
 		f := &l.sources(t)[0]
 		if f.topics == nil {
 			f.topics = map[pubsub.Topic]bool{}
 		}
 		topics, keyTopics = f.topics, &f.keys
-		for _, to := range f.told {
-			l.tell(to, t, e, moves...)
-		}
 	}
 	before := len(topics)
-	if topics[t] = true; e == nil {
+	topics[t] = true
+	if l.index.Find(t) == nil {
 		delete(topics, t)
 	}
 	if keys {
 		*keyTopics += len(topics) - before
+	}
+	l.task.Post()
+}
+
+// recount tells the nodes how many subscribers a topic has now, and of the move that has changed that, if any.
+func (l *listener) recount(t pubsub.Topic, moves ...subscriberMove) {
+	switch slot, _ := t.Source(); {
+	case slot == pubsub.Everywhere && l.namesLimits: // only a courier does, and its subscribers never move
+		l.untold[t] = true
+	case slot == pubsub.Everywhere:
+		l.tellAll(t, moves...)
+	default:
+		for _, to := range l.sources(t)[0].told {
+			l.tell(to, t, l.index.Find(t), moves...)
+		}
 	}
 	l.task.Post()
 }
@@ -163,12 +171,15 @@ func (l *listener) tellAll(t pubsub.Topic, moves ...subscriberMove) {
 }
 
 // tell gives a node a topic's count, which is 0 for a nil entry.
-func (l *listener) tell(to *link, t pubsub.Topic, e *pubsub.Entry[*Subscriber], moves ...subscriberMove) {
+func (l *listener) tell(to *link, t pubsub.Topic, e *pubsub.Entry[subscription], moves ...subscriberMove) {
 	count := 0
 	if e != nil {
-		count = len(e.Members)
+		count = e.Subscribers
 	}
 	words := []string{"LISTEN.TO", pubsub.Kinds[t.Kind], t.Name, strconv.Itoa(count)}
+	if e != nil && count == 0 && l.account.level >= format.Level5 {
+		words = append(words, "KEEP")
+	}
 	if to.identified && to.knowsMoves {
 		words = l.withLimits(to.withMoves(words, moves), e)
 	}
@@ -310,7 +321,7 @@ func (f *feed) answer(ask uint64) {
 		c := f.waiting[0]
 		f.waiting[0], f.waiting = nil, f.waiting[1:]
 		if c.left--; c.left == 0 {
-			c.end("")
+			c.proceed()
 		}
 	}
 }
@@ -336,8 +347,8 @@ func (l *listener) deliver(f *feed, n *pubsub.Notice) {
 	for _, e := range l.entries {
 		var pushes [2]*pubsub.Push // in each protocol
 		for _, member := range e.Members {
-			switch s := member.Holder; {
-			case member.Count() == 0 || n.Before(s.nextPlace(f)) || !command.AllowsMessage(s.limits, m):
+			switch s := member.Holder.Subscriber; {
+			case !member.Holder.stage.hears() || n.Before(s.nextPlace(f)) || !command.AllowsMessage(s.limits, m):
 			case s.Mailbox.Full():
 				s.Mailbox.Break()
 			default:
@@ -345,7 +356,12 @@ func (l *listener) deliver(f *feed, n *pubsub.Notice) {
 				if *push == nil {
 					*push = messagePush(e.Topic, m, s.proto)
 				}
-				s.Mailbox.Put(*push)
+				s.parked = s.parked || member.Holder.stage == joining
+				if s.parked {
+					s.Mailbox.Park(*push)
+				} else {
+					s.Mailbox.Put(*push)
+				}
 				if _, own := f.newcomers[s]; own {
 					placed = append(placed, s)
 				}

@@ -31,8 +31,8 @@ type backlog struct {
 	spent   int // of that turn's turnMatchBytes
 
 	// entries are those that the present message has matched. If it is half matched, untried has the rest.
-	entries     []*pubsub.Entry[*Subscriber]
-	untried     pubsub.Candidates[*Subscriber]
+	entries     []*pubsub.Entry[subscription]
+	untried     pubsub.Candidates[subscription]
 	halfMatched bool
 
 	postponed      []postponed
@@ -93,8 +93,8 @@ func (l *listener) catchUp() {
 
 // withLimits adds to the words of a courier's LISTEN.TO. Its links have every right, so a node could not otherwise tell
 // which messages a pattern need not search, or who would hear one. It accepts a nil entry.
-func (l *listener) withLimits(words []string, e *pubsub.Entry[*Subscriber]) []string {
-	limited := func(m *pubsub.Member[*Subscriber]) bool { return m.Holder.limits != nil }
+func (l *listener) withLimits(words []string, e *pubsub.Entry[subscription]) []string {
+	limited := func(m *member) bool { return m.Holder.limits != nil }
 	if !l.account.inNode || e == nil || !e.MayPassLimits() || !slices.ContainsFunc(e.Members, limited) {
 		return words
 	}
@@ -102,9 +102,10 @@ func (l *listener) withLimits(words []string, e *pubsub.Entry[*Subscriber]) []st
 	counts := map[*auth.Limits]int{}
 	for _, m := range e.Members {
 		limits := m.Holder.limits
-		if counts[limits]++; counts[limits] == 1 {
+		if _, listed := counts[limits]; !listed {
 			all = append(all, limits)
 		}
+		counts[limits] += m.Count()
 	}
 	for _, limits := range all {
 		words = append(words, "WITHIN", strings.Join(auth.Grant{Limits: limits}.Words()[1:], " "), strconv.Itoa(counts[limits]))

@@ -14,9 +14,9 @@ func TestALongChannelIsMatchedInManyTurns(t *testing.T) {
 	const patterns, mostInATurn = 200, 8
 	l := &listener{account: &account{worker: &worker{}}}
 	m := &record.Message{Channel: append(bytes.Repeat([]byte("a"), 64<<10), "7z"...)}
-	l.index.Add(pubsub.Topic{Name: string(m.Channel)}, nil)
+	l.index.Add(pubsub.Topic{Name: string(m.Channel)}, subscription{})
 	for i := range patterns {
-		l.index.Add(pubsub.Topic{Kind: pubsub.Pattern, Name: fmt.Sprintf("*[b%d]z*", i)}, nil)
+		l.index.Add(pubsub.Topic{Kind: pubsub.Pattern, Name: fmt.Sprintf("*[b%d]z*", i)}, subscription{})
 	}
 	turns := 0
 	for matched := false; !matched; turns++ {

@@ -92,10 +92,10 @@ func (s *Subscriber) resume(m *Moved) (allowed bool) {
 		if t.Refusal(s.limits) != "" {
 			return false
 		}
-		if fits := s.add(t, l.arrive(t, m.Ticket)...); !fits {
+		if fits := s.add(t); !fits {
 			return false
 		}
-		s.topics[t].SetCount(1)
+		l.enter(s.topics[t], confirmed, l.arrive(t, m.Ticket)...)
 		s.counts[t.Kind]++
 	}
 	for _, moved := range m.Places {

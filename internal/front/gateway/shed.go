@@ -30,10 +30,10 @@ func (l *listener) shed(from *link, bytes int) {
 		q.Charge(t, 1)
 		members := l.index.Find(t).Members
 		for _, m := range members {
-			if shares[m.Holder] == 0 {
-				holders = append(holders, m.Holder)
+			if shares[m.Holder.Subscriber] == 0 {
+				holders = append(holders, m.Holder.Subscriber)
 			}
-			shares[m.Holder] += max(q.Bytes()/len(members), 1)
+			shares[m.Holder.Subscriber] += max(q.Bytes()/len(members), 1)
 		}
 	}
 	slices.SortStableFunc(holders, func(s, t *Subscriber) int { return shares[t] - shares[s] })

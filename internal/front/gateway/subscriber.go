@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/pubsub"
@@ -30,16 +31,48 @@ type Subscriber struct {
 	courier *Courier // nil for a gateway's own client
 
 	account *account
-	// topics has a member for each. Its count is 0 until the subscription is confirmed.
-	topics map[pubsub.Topic]*pubsub.Member[*Subscriber]
-	counts [len(pubsub.Kinds)]int // of the confirmed
-	limits *auth.Limits
-	proto  int
-	closed bool
+	topics  map[pubsub.Topic]*member
+	counts  [len(pubsub.Kinds)]int // of the confirmed
+	limits  *auth.Limits
+	proto   int
+	closed  bool
+	parked  bool // a message is waiting in its mailbox for the answer to its change
 	// since is when it last went from no subscriptions to some.
 	since host.Instant
 	// departure has its move, once it has gone to a successor.
 	departure []subscriberMove
+}
+
+// subscription is a subscriber's place in the index. A member's count is 1 if the nodes are to count it.
+type subscription struct {
+	*Subscriber
+	stage stage
+}
+
+type member = pubsub.Member[subscription]
+
+// stage is how far a subscription is. It is counted only while it hears, so whoever PUBLISH counts gets the message.
+type stage uint8
+
+const (
+	arriving  stage = iota // neither: its feeds may still bring messages that were acknowledged before it began
+	joining                // both, but its messages wait for the answer to its SUBSCRIBE
+	confirmed              // both
+	leaving                // it only hears
+	dropped                // it has ended, and is about to leave the index
+)
+
+func (s stage) hears() bool { return s != arriving && s != dropped }
+
+// enter takes a subscription to a stage at which it hears, and tells the nodes its topic's count.
+func (l *listener) enter(m *member, next stage, moves ...subscriberMove) {
+	m.Holder.stage = next
+	if next == leaving {
+		m.SetCount(0)
+	} else {
+		m.SetCount(1)
+	}
+	l.recount(m.Topic, moves...)
 }
 
 // Change is a SUBSCRIBE, an UNSUBSCRIBE or one of their kin.
@@ -72,15 +105,18 @@ func Subscribes(spec *command.Spec) bool {
 	return pubsub.ChangesSubscriptions(spec) && !strings.HasSuffix(spec.Name, "unsubscribe")
 }
 
-// change is one that is waiting for feeds. It takes effect, and is answered, once each of its topics' sources has pushed
-// all that was saved before it began. So a subscriber hears all that is published between the answer to its SUBSCRIBE
-// and the start of its UNSUBSCRIBE, and nothing that was acknowledged before.
+// change is one that is waiting for its topics' sources to push all that they have saved.
+//
+// A SUBSCRIBE waits for that twice. After the first time nothing that was acknowledged before it can come, so it begins
+// to hear and the nodes are told to count it. After the second they do, and it is answered. An UNSUBSCRIBE waits once,
+// after it has told them to stop counting.
 type change struct {
 	Change
 	subscriber *Subscriber
 	serial     uint64
 	left       int // feeds
 	due        host.Instant
+	joins      bool // a SUBSCRIBE is in its second wait
 	ended      bool
 	// mayRenew says that it may be a library's renewal of a lost connection's subscriptions. go-redis and ioredis never repeat
 	// one that gets an error, and would be deaf for good. So if its time runs out, its connection is closed instead.
@@ -112,9 +148,14 @@ func (s *Subscriber) start(what Change) {
 			c.end(pubsub.ErrTextQuota)
 			return
 		}
-		if m := s.topics[t]; m != nil && (c.ends || m.Count() == 0) {
-			c.await(l.sources(t))
+		m := s.topics[t]
+		if m == nil || !c.ends && m.Holder.stage != arriving {
+			continue
 		}
+		if c.ends && len(c.topics) <= turnTopics && s.account.level >= format.Level5 {
+			l.enter(m, leaving)
+		}
+		c.await(l.sources(t))
 	}
 	if c.left == 0 {
 		c.end("")
@@ -149,7 +190,25 @@ func (c *change) await(feeds []feed) {
 	}
 }
 
-func (s *Subscriber) add(t pubsub.Topic, arrival ...subscriberMove) (fits bool) {
+// proceed is called when the last of its feeds has answered.
+func (c *change) proceed() {
+	s, l := c.subscriber, c.subscriber.account.listener
+	if c.ends || c.joins || c.ended || s.closed {
+		c.end("")
+		return
+	}
+	l.serial++
+	c.serial, c.joins = l.serial, true
+	for _, t := range c.topics {
+		if m := s.topics[t]; m.Holder.stage == arriving {
+			l.enter(m, joining)
+			c.await(l.sources(t))
+		}
+	}
+}
+
+// add makes a subscription that is arriving, unless there is one.
+func (s *Subscriber) add(t pubsub.Topic) (fits bool) {
 	l := s.account.listener
 	if s.topics[t] != nil {
 		return true
@@ -162,11 +221,11 @@ func (s *Subscriber) add(t pubsub.Topic, arrival ...subscriberMove) (fits bool) 
 		return false
 	}
 	if s.topics == nil {
-		s.topics = map[pubsub.Topic]*pubsub.Member[*Subscriber]{}
+		s.topics = map[pubsub.Topic]*member{}
 	}
-	m := l.index.Add(t, s)
+	m := l.index.Add(t, subscription{s, arriving})
 	s.topics[m.Topic] = m // under the index's copy of the name, so that there is only one
-	l.recount(m.Topic, arrival...)
+	l.list(m.Topic)
 	return true
 }
 
@@ -176,24 +235,27 @@ func (s *Subscriber) drop(t pubsub.Topic, among int) {
 	if m == nil {
 		return
 	}
-	s.counts[t.Kind] -= m.Count()
+	if m.Holder.stage >= confirmed {
+		s.counts[t.Kind]--
+	}
 	delete(s.topics, t)
 	if among <= turnTopics {
 		l.remove(m)
 		return
 	}
-	m.SetCount(0)
+	m.Holder.stage = dropped
 	if l.dropped = append(l.dropped, m); len(l.dropped) == 1 {
 		l.task.Post()
 	}
 }
 
-func (l *listener) remove(m *pubsub.Member[*Subscriber]) {
+func (l *listener) remove(m *member) {
 	l.quota.ChargeMember(-1)
 	if l.index.Remove(m); len(m.Members) == 0 {
 		l.quota.Charge(m.Topic, -1)
 	}
 	l.recount(m.Topic, m.Holder.departure...)
+	l.list(m.Topic)
 }
 
 // removeDropped does one turn's share. Each removal posts the task for the next.
@@ -217,10 +279,11 @@ func (c *change) end(failure string) {
 	w := resp.Writer{Proto: c.proto}
 	for _, t := range c.topics {
 		switch m := s.topics[t]; {
-		case c.ends, failure != "" && m != nil && m.Count() == 0:
+		case c.ends, failure != "" && m != nil && m.Holder.stage < confirmed:
 			s.drop(t, len(c.topics))
-		case failure == "" && m.Count() == 0:
-			if m.SetCount(1); s.counts == [len(s.counts)]int{} {
+		case failure == "" && m.Holder.stage == joining:
+			m.Holder.stage = confirmed
+			if s.counts == [len(s.counts)]int{} {
 				s.since = s.account.now
 			}
 			s.counts[t.Kind]++
@@ -230,6 +293,10 @@ func (c *change) end(failure string) {
 	if len(c.topics) == 0 {
 		c.confirm(&w, nil)
 	}
+	if s.parked && failure != "" { // it has messages of topics that it is not getting
+		s.Mailbox.Break()
+	}
+	s.parked = false
 	hangsUp := failure == errUnavailable && c.mayRenew
 	if failure != "" && !c.ends {
 		if w.Buf = nil; !hangsUp {

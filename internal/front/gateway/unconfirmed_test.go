@@ -107,7 +107,7 @@ func TestAReadWaitsForNoLaterSubscription(t *testing.T) {
 	w.dial().send("SUBSCRIBE "+far, "SUBSCRIBE a")
 	w.pass(10 * ms)
 	c.send("GET a")
-	w.pass(80 * ms)
+	w.pass(180 * ms) // of the two round trips that a subscription takes
 	w.dial().send("SUBSCRIBE "+far, "SUBSCRIBE a")
 	w.takesAtMost(50*ms, func() { c.expect("_") })
 }

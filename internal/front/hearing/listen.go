@@ -75,7 +75,7 @@ func (s *Ear) listenTo(args [][]byte) bool {
 		w.Fail(command.ErrTextSyntax)
 	}
 	w.Fail(t.Refusal(nil))
-	in := hub.Interest{Subscribers: count, Moves: s.readMoves(w), Within: s.readWithin(w)}
+	in := hub.Interest{Subscribers: count, Kept: readKeep(w), Moves: s.readMoves(w), Within: s.readWithin(w)}
 	switch l := s.listener(w); {
 	case l == nil:
 	case s.hub.SetTopic(l, t, in):
@@ -92,6 +92,14 @@ func readSubscribers(w *exec.Words) int {
 		w.Fail(command.ErrTextSyntax)
 	}
 	return int(count)
+}
+
+func readKeep(w *exec.Words) bool {
+	kept := w.More() && command.Is(w.Rest[0], "keep")
+	if kept {
+		w.Next()
+	}
+	return kept
 }
 
 func (s *Ear) readMoves(w *exec.Words) (moves []hub.Move) {

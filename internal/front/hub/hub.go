@@ -59,6 +59,8 @@ func New(h host.Host, keeper func() *keeper.Keeper) *Hub {
 type Listener struct {
 	Mailbox *pubsub.Mailbox
 	account *account
+	// departures counts the times that one of its topics has lost subscribers.
+	departures atomic.Uint64
 	// The hub's lock guards these,
 	topics   map[pubsub.Topic]*pubsub.Member[*Listener]
 	within   map[*pubsub.Member[*Listener]][]Share // see Interest
@@ -110,6 +112,8 @@ type ear struct {
 	// lost says that this log cannot go on from its place. It is told only that, and only once the gate has opened, since
 	// the place may be in a successor's log.
 	lost bool
+	// departures is its listener's at the last ask.
+	departures uint64
 }
 
 // Hearing is the arguments of LISTEN.FROM.
@@ -249,11 +253,14 @@ func (h *Hub) hear(l *Listener, q Hearing) {
 		e.owed, e.until, t.asking = true, o.Saved, append(t.asking, e)
 	}
 	if q.Ask != 0 || e.lost {
-		if e.until, e.gate = t.Latest(); e.gate == nil {
+		// One that is leaving must first hear the messages that have counted it, which may not be saved yet.
+		departures, earlier := l.departures.Load(), e.until
+		e.until, e.gate = t.Latest(departures != e.departures)
+		if e.gate == nil {
 			h.end(e, pubsub.Retry)
 			return
 		}
-		e.ask = q.Ask
+		e.until, e.ask, e.departures = max(e.until, earlier), q.Ask, departures
 		e.gate.Stamp(h.host.Now())
 	}
 	e.setKeys(q.Keys)

@@ -13,6 +13,7 @@ import (
 // Interest is what LISTEN.TO says of a topic.
 type Interest struct {
 	Subscribers int
+	Kept        bool // it is still to be pushed, even if it has none
 	Moves       []Move
 	Within      []Share // all of its subscribers, or nil if they have only the listener's limits
 }
@@ -31,7 +32,7 @@ func (h *Hub) SetTopic(l *Listener, t pubsub.Topic, in Interest) bool {
 		firstMove = h.noteMove(l, t, m) || firstMove
 	}
 	delete(l.within, l.topics[t])
-	fits := h.changeTopic(l, t, in.Subscribers)
+	fits := h.changeTopic(l, t, in.Subscribers, in.Kept)
 	if m := l.topics[t]; m != nil && in.Within != nil {
 		l.within[m] = in.Within
 	}
@@ -48,16 +49,19 @@ func (h *Hub) SetTopic(l *Listener, t pubsub.Topic, in Interest) bool {
 	return fits
 }
 
-func (h *Hub) changeTopic(l *Listener, t pubsub.Topic, subscribers int) (fits bool) {
+func (h *Hub) changeTopic(l *Listener, t pubsub.Topic, subscribers int, kept bool) (fits bool) {
 	switch m := l.topics[t]; {
-	case m != nil && subscribers > 0:
+	case m != nil && (subscribers > 0 || kept):
+		if subscribers < m.Count() {
+			l.departures.Add(1)
+		}
 		m.SetCount(subscribers)
 	case m != nil:
 		h.index.Remove(m)
 		delete(l.topics, t)
 		l.quota.Charge(t, -1)
 		l.countSource(t, -1)
-	case subscribers == 0 || l.evicted:
+	case subscribers == 0 && !kept || l.evicted:
 	case !l.quota.Charge(t, 1):
 		return false
 	default:
@@ -73,7 +77,13 @@ func (h *Hub) changeTopic(l *Listener, t pubsub.Topic, subscribers int) (fits bo
 func (h *Hub) candidates(m *record.Message) pubsub.Candidates[*Listener] {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.index.Candidates(m).Narrow(m, func(member *pubsub.Member[*Listener]) bool { return hearers(member, m) != 0 })
+	return h.index.Candidates(m).Narrow(m, func(member *pubsub.Member[*Listener]) bool { return mayHear(member, m) })
+}
+
+// mayHear goes by limits alone, since a subscriber that is leaving still hears, but is not counted.
+func mayHear(member *pubsub.Member[*Listener], m *record.Message) bool {
+	shares, allows := member.Holder.within[member], func(s Share) bool { return command.AllowsMessage(s.Limits, m) }
+	return command.AllowsMessage(member.Holder.scope, m) && (shares == nil || slices.ContainsFunc(shares, allows))
 }
 
 // hearers counts those of a member's subscribers whose limits allow a message.

@@ -49,6 +49,7 @@ type Mailbox struct {
 
 	mu     rank.Mutex[rank.Leaf]
 	pushes []*Push
+	parked []*Push // that follow the next answer
 	closed bool
 
 	taken []*Push // the oldest, which have left pushes
@@ -70,15 +71,29 @@ func (b *Mailbox) Empty() bool { return b.bytes.Load() == 0 }
 // Put adds a push, unless the mailbox is closed.
 func (b *Mailbox) Put(p *Push) {
 	b.mu.Lock()
-	if !b.closed {
-		b.office.hold(p, 1)
-		b.bytes.Add(int64(p.size()))
-		b.pushes = append(b.pushes, p)
+	first := len(b.pushes) == 0
+	b.add(&b.pushes, p)
+	if p.Answers {
+		b.pushes, b.parked = append(b.pushes, b.parked...), nil
 	}
-	first := len(b.pushes) == 1
 	b.mu.Unlock()
 	if first {
 		b.waker.Post()
+	}
+}
+
+// Park is Put for a push that must come after the next answer.
+func (b *Mailbox) Park(p *Push) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.add(&b.parked, p)
+}
+
+func (b *Mailbox) add(to *[]*Push, p *Push) {
+	if !b.closed {
+		b.office.hold(p, 1)
+		b.bytes.Add(int64(p.size()))
+		*to = append(*to, p)
 	}
 }
 
@@ -93,8 +108,9 @@ func (b *Mailbox) Break() {
 // Close drops the pushes. It is for the connection's thread.
 func (b *Mailbox) Close() {
 	b.mu.Lock()
-	left := slices.Concat(b.taken[b.next:], b.pushes)
-	b.pushes, b.taken, b.next, b.closed = nil, nil, 0, true
+	left := slices.Concat(b.taken[b.next:], b.pushes, b.parked)
+	b.pushes, b.parked, b.taken = nil, nil, nil
+	b.next, b.closed = 0, true
 	b.mu.Unlock()
 	for _, p := range left {
 		b.office.hold(p, -1)

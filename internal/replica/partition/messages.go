@@ -143,14 +143,18 @@ func (s *Stream) Tenure() (began host.Instant, succeeds, ok bool) {
 	return c.lead.began, len(c.log.Branches) > 1, true
 }
 
-// Latest returns the last saved record. Once the gate opens, it is sure that no later active had saved more by now.
-// If the stream has ended there is no gate.
-func (s *Stream) Latest() (saved record.Index, g *Gate) {
+// Latest returns the last saved record, or with unsaved any later message. Once the gate opens, it is sure that no
+// later active had saved more by now. If the stream has ended there is no gate.
+func (s *Stream) Latest(unsaved bool) (last record.Index, g *Gate) {
 	c := s.copy
 	c.lock()
 	defer c.unlock()
 	if s.check() != "" {
 		return 0, nil
 	}
-	return c.log.Saved, new(c.readGate(c.log.Saved))
+	last = c.log.Saved
+	if unsaved {
+		last = max(last, c.lastMessage)
+	}
+	return last, new(c.readGate(last))
 }

@@ -20,6 +20,15 @@ var _ = area([]bug{
 		family: "messages", symptom: "P9 heard", odds: unseen,
 		edits: []edit{{"front/hub/hub.go", "} else if e.gate != nil {", "} else if false {"}},
 	},
+	// A subscriber is counted only while it hears.
+	{
+		name: "joining-subscriber-is-deaf", test: "front/gateway.TestWhoeverIsCountedHearsTheMessage", family: "messages", odds: unseen,
+		edits: []edit{{"front/gateway/subscriber.go", "s != arriving &&", "s > joining &&"}},
+	},
+	{
+		name: "leaving-subscriber-misses-an-unsaved-message", test: "front/gateway.TestWhoeverIsCountedHearsTheMessage", family: "messages", odds: unseen,
+		edits: []edit{{"front/hub/hub.go", "t.Latest(departures != e.departures)", "t.Latest(false)"}},
+	},
 	// A message is posted only when the commands before it have been answered.
 	{
 		name: "publish-passes-a-transaction", test: "front/gateway.TestOnePublishersMessagesKeepTheirOrder",
