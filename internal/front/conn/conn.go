@@ -46,6 +46,7 @@ type Conn struct {
 	HeardAt host.Instant
 	// WroteAt is when the socket last took something, or had nothing waiting.
 	WroteAt host.Instant
+	Cutoff  Cutoff
 
 	stage        Stage
 	strangeBytes int // of requests since it last had rights

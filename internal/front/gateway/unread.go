@@ -46,6 +46,11 @@ func (c *client) mustStay() bool { return !c.gone && !c.leaving() && c.pops+c.el
 
 // shed is for the client that holds the most, when all together hold too much.
 func (c *client) shed() {
+	if !c.Closed() && c.out.blocked && c.Socket.Buffered()-len(c.Socket.Input()) > smallBytes {
+		if refuses := c.refuseRest("clients hold too much memory"); refuses {
+			return // that frees its input
+		}
+	}
 	switch {
 	case c.Closed():
 	case c.mustStay():
@@ -136,9 +141,13 @@ func (c *client) cutOff() {
 }
 
 // unreadDeadline is when to give up on a client that is not reading its replies. One that is owed the reply to a write
-// has no limit, unless it is stuck in sending a pipeline, and so would never come to read.
+// has no limit, unless it is stuck in sending a pipeline, and so would never come to read. The time does not run while
+// a pipeline is still arriving.
 func (c *client) unreadDeadline() host.Instant {
 	due := c.WroteAt.Add(stallTime)
+	if !c.Closing() && c.consumer == nil && !c.state.Subscribed {
+		due = max(due, c.HeardAt.Add(stallTime))
+	}
 	if c.worker.now < due || c.writeBytes == 0 && !c.Socket.Owes() || c.Socket.Arriving() || c.leaving() || c.consumer != nil || c.state.Subscribed {
 		return due
 	}

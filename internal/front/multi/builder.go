@@ -130,6 +130,16 @@ func (b *Builder[W]) Refuse(cl *command.Client, args [][]byte, why string, blank
 	return why, false
 }
 
+// Skip is Refuse for a request that is not even looked up. It keeps track of where transactions begin and end, so that a
+// run of such requests need not stop inside one.
+func (b *Builder[W]) Skip(cl *command.Client, args [][]byte, blank W) (ends bool) {
+	if command.Is(args[0], "multi") && !b.Open() {
+		b.Multi()
+	}
+	_, ends = b.Refuse(cl, args, "", blank)
+	return ends || command.Is(args[0], "discard") || command.Is(args[0], "reset")
+}
+
 // ErrNoMulti is the error for an EXEC while no transaction is Open. It leaves the watches standing.
 const ErrNoMulti = "ERR EXEC without MULTI"
 

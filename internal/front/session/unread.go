@@ -60,9 +60,13 @@ func (s *session) mindUnread(now host.Instant) host.Instant {
 		s.countAsData(cap(s.Out.Buf))
 		s.account()
 	}
+	since := s.WroteAt
+	if !s.Closing() && !s.streams.Used() && !s.ear.Hears() && !s.output().InTheWay() {
+		since = max(since, s.HeardAt) // its pipeline may still be arriving
+	}
 	switch owes := s.debt != owesNothing || s.Socket.Full() && s.Socket.Owes(); {
 	case !owes || s.Socket.Arriving() && !s.eof || s.killed || s.streams.Used() || s.ear.Hears():
-		return min(s.WroteAt.Add(exec.StallTime), s.stallDeadline(max(s.WroteAt, s.HeardAt), now, s.output(), &s.requests))
+		return min(since.Add(exec.StallTime), s.stallDeadline(max(s.WroteAt, s.HeardAt), now, s.output(), &s.requests))
 	case s.output().InTheWay() && !s.mustStay() || s.requests.InTheWay():
 		return s.WroteAt.Add(exec.StallTime)
 	}
