@@ -57,3 +57,32 @@ func TestAPipelineMayTakeMinutesToArrive(t *testing.T) {
 		c.expect(":1").expect(slices.Repeat([]string{`$"vvv…`}, reads)...).expect("+PONG", "+PONG", "+PONG", "+PONG")
 	})
 }
+
+func TestAStopAnswersAllOfABusyPipeline(t *testing.T) {
+	for name, form := range map[string]struct {
+		writes int
+		whole  bool
+	}{"that it has the time for": {170, true}, "that would take minutes": {2000, false}} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, gateway.Config{})
+			direct, c := w.dialer("a")(), w.dial().says("SET a 0", "+OK")
+			w.Slow(w.active("a"), w.front, 50*ms, 0)
+			c.send(slices.Repeat([]string{"INCR a", "WAIT 0 0"}, form.writes)...) // each WAIT waits for the write before it
+			began, stoppedAt := w.Now(), time.Duration(0)
+			w.front.Process().Go(func() { w.WindDown(); w.Drain(); stoppedAt = w.Now() })
+			ran := 0
+			for range form.writes {
+				if reply := c.next().String(); reply != tooLong {
+					ran++
+				}
+				c.next()
+			}
+			c.expectEnd()
+			w.await(func() bool { return stoppedAt != 0 })
+			if took := stoppedAt - began; took < 8*time.Second || took > 30*time.Second || (ran == form.writes) != form.whole {
+				t.Errorf("the stop took %v, and ran %d of %d writes", took, ran, form.writes)
+			}
+			direct.says("GET a", fmt.Sprintf(`$"%d"`, ran))
+		})
+	}
+}

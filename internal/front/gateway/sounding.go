@@ -19,9 +19,9 @@ const (
 	overdue                 // it has had all the time that a drain would give it
 )
 
-// WindDown returns once a Drain would be short. The gateway is no longer Ready, but otherwise serves as before.
+// WindDown returns once a Drain would be short, or needs the rest of stopTime. The gateway is no longer Ready, but otherwise serves as before.
 func (g *Gateway) WindDown() {
-	g.stopping.Store(true)
+	until := g.beginStop().Add(max(stopTime-drainTime(g.cfg.Timeout), g.cfg.Timeout+pipelineTime))
 	clients := g.roster.All()
 	for _, c := range clients {
 		c.worker.Do(func() {
@@ -29,7 +29,7 @@ func (g *Gateway) WindDown() {
 			c.task.Post()
 		})
 	}
-	for waits := true; waits; g.host.Sleep(5 * time.Millisecond) {
+	for waits := true; waits && g.host.Now() < until; g.host.Sleep(5 * time.Millisecond) {
 		waits = false
 		g.onEachWorker(func(w *worker) {
 			for _, c := range clients {
