@@ -12,5 +12,20 @@
 
 **Cost.** If none of such a user's gateways reaches a node between its start and a minute after it becomes an active, that user's subscribers are closed when they come back, unless the log shows that they have missed nothing. Before, they caught up.
 
-**What is left** is a user who is within that trust, which is any that was listening before a role change. Take two runs. In the first, a user's gateway listens at an active, which saves a message and dies before it pushes it. In the second nobody listens. Listening is not logged, so the new active has the same data in both, and it gets the same `LISTEN.FROM`. The first run's subscriber is promised the message.
-Places that nodes sign would tell the runs apart. But a gateway of v0.4.0 carries no signature and must be served at format level 4, and any user can pass for one. So that needs a new level. `TestKnownIssueAReaderHearsPastMessagesAfterARoleChange` shows it.
+**What that left** was a user who is within that trust, which is any that was listening before a role change. Take two runs. In the first, a user's gateway listens at an active, which saves a message and dies before it pushes it. In the second nobody listens. Listening is not logged, so the new active has the same data in both, and it gets the same `LISTEN.FROM`. The first run's subscriber is promised the message.
+
+## Passes
+
+Places that nodes sign tell the runs apart. From format level 5, each `at` brings a **pass**: its record, and a signature of that, the partition and the user. A gateway shows its last one when it goes on elsewhere, and hands it over with a subscriber. Nothing is taken on trust any more. Level 4 keeps the rule above, since its gateways may carry no passes.
+
+A subscriber of a database that has never been used is owed all of its log, and no active exists to sign for that. So its gateway asks any node, with `LISTEN.UNUSED`, before the subscription is answered.
+
+| Also considered | Verdict |
+|---|---|
+| Sign with the cluster's secret | It may be missing, is replaced in three steps that do not overlap, and on loopback is an administrator's password, which a pass would let a reader guess at leisure. The seed of the stores' hash is random, lasts, and is already secret. |
+| One pass for all partitions, with a time | Simpler, but a wrong clock would close subscribers, or drop their messages. |
+| Hide the signature in the branch's id, which old gateways carry | The branch, the record and a signature do not fit in 64 bits. |
+
+**Tests.** `TestAReaderHearsNoPastMessageAfterARoleChange`, `TestOnlyAnUnusedDatabaseGivesAPassForAllOfItsLog`, `TestAReadersPassGoesWithItThroughAHandover`, and the planted bug `pass-is-not-checked`.
+
+**Cost.** One HMAC for each `at`. A pass does not expire, so a user who once listened can hear what it would have heard by staying. A reader's subscribers are closed if a role change comes in the two seconds after the level rises, before their first pass, and they may have missed a message.

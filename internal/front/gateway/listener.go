@@ -63,6 +63,7 @@ type feed struct {
 
 	branch uint64
 	place  pubsub.Place // zero until it is first answered
+	pass   pubsub.Pass  // from no later than the place. Without one, only a user who may follow changes can go on at another node.
 	rewinding
 
 	owed    bool // an ask has yet to be sent
@@ -221,6 +222,8 @@ func (l *listener) run() {
 		l.mindGrant(f, q.link.grant)
 		l.briefStandbys(f)
 		switch l.task.RunBy(l.refreshAt); {
+		case q.unused() && a.followsMap() && a.level >= format.Level5 && f.pass.Signature == 0:
+			l.askForPass(p)
 		case q.unused() && a.followsMap(): // whatever it comes to hold is new, unless the map is old
 			f.place.Record = max(f.place.Record, 1)
 			f.answer(l.serial)
@@ -260,10 +263,28 @@ func (l *listener) ask(p int, to *link) {
 	for _, n := range [...]uint64{uint64(p), f.tag, ask, uint64(f.keys + l.wideKeys), f.branch, uint64(f.place.Record), f.place.Event} {
 		words = append(words, strconv.FormatUint(n, 10))
 	}
-	to.command(append(words, "COPIES")...)
+	words = append(words, "COPIES")
+	if l.account.level >= format.Level5 {
+		words = append(words, "PASS", strconv.FormatUint(uint64(f.pass.From), 10), strconv.FormatUint(f.pass.Signature, 10))
+	}
+	to.command(words...)
 	if to.quietSince == 0 {
 		to.quietSince = l.account.now
 	}
+}
+
+// askForPass is for the feed of an unused database, which has no node of its own. It tries one node after another. None
+// answers that has a later map, in which the database is used.
+func (l *listener) askForPass(p int) {
+	f, a := &l.feeds[p], l.account
+	if a.now >= f.retryAt {
+		up := slices.DeleteFunc(slices.Clone(a.links), func(to *link) bool { return !to.up })
+		if len(up) > 0 {
+			up[a.host.Random()%uint64(len(up))].command("LISTEN.UNUSED", strconv.Itoa(p))
+		}
+		f.retryAt = a.now.Add(longestPause)
+	}
+	l.task.RunBy(f.retryAt)
 }
 
 // take acts on a push, and reports whether it was a notice. It accepts nil.
@@ -285,7 +306,11 @@ func (l *listener) take(from *link, push []byte) bool {
 
 // actOn reports false if the turn has no time left for a notice, which must then be the next that it is given.
 func (l *listener) actOn(from *link, n *pubsub.Notice) (done bool) {
-	if n.Partition >= len(l.feeds) || l.feeds[n.Partition].link != from {
+	if n.Word == pubsub.Unused && n.Partition < len(l.feeds) && l.feeds[n.Partition].pass.Signature == 0 {
+		l.feeds[n.Partition].pass = n.Pass()
+		l.task.Post()
+	}
+	if n.Word == pubsub.Unused || n.Partition >= len(l.feeds) || l.feeds[n.Partition].link != from {
 		return true
 	}
 	switch f := &l.feeds[n.Partition]; {
@@ -304,6 +329,7 @@ func (l *listener) actOn(from *link, n *pubsub.Notice) (done bool) {
 		if f.open, f.branch, f.pause = true, n.Branch, 0; f.place.Before(n.Place) {
 			f.place = n.Place
 		}
+		f.pass = n.Pass()
 		f.answer(n.Ask)
 	default:
 		if n.Word == pubsub.Lost {
@@ -328,7 +354,7 @@ func (f *feed) answer(ask uint64) {
 
 // lose disconnects the subscribers that may have missed a message of a feed, since Redis's protocol has no other way to say so.
 func (l *listener) lose(f *feed) {
-	f.branch, f.place, f.rewinding = 0, pubsub.Place{}, rewinding{}
+	f.branch, f.place, f.pass, f.rewinding = 0, pubsub.Place{}, pubsub.Pass{}, rewinding{}
 	for _, t := range append(inOrder(f.topics), inOrder(l.wide)...) {
 		l.breakSubscribers(t)
 	}

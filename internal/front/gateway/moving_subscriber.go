@@ -22,6 +22,7 @@ type MovedTopic struct {
 type MovedPlace struct {
 	Partition             int
 	Branch, Record, Event uint64
+	Pass                  pubsub.Pass `cbor:",omitzero"`
 }
 
 // rewinding is what lets a feed go back.
@@ -42,7 +43,7 @@ func (s *Subscriber) moved() (topics []MovedTopic, places []MovedPlace) {
 	for p := range l.feeds {
 		if f := &l.feeds[p]; sources[f] {
 			place := later(f.place, s.nextPlace(f))
-			places = append(places, MovedPlace{p, f.branch, uint64(place.Record), place.Event})
+			places = append(places, MovedPlace{p, f.branch, uint64(place.Record), place.Event, f.pass})
 		}
 	}
 	return topics, places
@@ -105,7 +106,7 @@ func (s *Subscriber) resume(m *Moved) (allowed bool) {
 		}
 		f.newcomers[s], f.reached = place, later(f.reached, f.place)
 		if f.place.Record == 0 || place.Before(f.place) {
-			f.branch, f.place = moved.Branch, place
+			f.branch, f.place, f.pass = moved.Branch, place, moved.Pass
 		}
 		f.tag, f.open = 0, false // its node may be past that place, and did not know of the new topics then
 	}

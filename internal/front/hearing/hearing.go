@@ -38,17 +38,18 @@ func NewEar(x *exec.Executor, c Conn, h *hub.Hub) Ear { return Ear{x: x, conn: c
 
 // Commands has the first step of each command, which reports whether the command is done with.
 var Commands = map[string]func(s *Ear, args [][]byte) (done bool){
-	"subscribe":    (*Ear).subscribe,
-	"psubscribe":   (*Ear).subscribe,
-	"ssubscribe":   (*Ear).subscribe,
-	"unsubscribe":  (*Ear).subscribe,
-	"punsubscribe": (*Ear).subscribe,
-	"sunsubscribe": (*Ear).subscribe,
-	"listen.as":    (*Ear).listenAs,
-	"listen.to":    (*Ear).listenTo,
-	"listen.from":  (*Ear).listenFrom,
-	"listen.off":   (*Ear).listenOff,
-	"listen.told":  (*Ear).listenTold,
+	"subscribe":     (*Ear).subscribe,
+	"psubscribe":    (*Ear).subscribe,
+	"ssubscribe":    (*Ear).subscribe,
+	"unsubscribe":   (*Ear).subscribe,
+	"punsubscribe":  (*Ear).subscribe,
+	"sunsubscribe":  (*Ear).subscribe,
+	"listen.as":     (*Ear).listenAs,
+	"listen.to":     (*Ear).listenTo,
+	"listen.from":   (*Ear).listenFrom,
+	"listen.off":    (*Ear).listenOff,
+	"listen.unused": (*Ear).listenUnused,
+	"listen.told":   (*Ear).listenTold,
 }
 
 // Used reports whether the connection has a mailbox.

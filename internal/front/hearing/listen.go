@@ -145,18 +145,48 @@ func (s *Ear) listenFrom(args [][]byte) bool {
 	if wantsCopies {
 		w.Next()
 	}
+	q.Notary, q.TakesPasses = s.notary(), w.More() && command.Is(w.Rest[0], "pass")
+	if q.TakesPasses {
+		w.Next()
+		q.Pass = pubsub.Pass{From: record.Index(w.Number()), Signature: w.Number()}
+	}
 	l, limits := s.listener(w), s.x.Client.Limits
 	if l == nil {
 		return true
 	}
-	if l.Mailbox.Full() { // its pushes are unread, so it must not ask for more
-		s.x.Task.RunBy(s.x.Request.Now.Add(time.Millisecond))
+	if s.awaitsRoom(l) {
 		return false
 	}
 	if wantsCopies {
 		s.hub.TellCopies(l, s.x.Env.Map(), q.Partition)
 	}
 	s.hub.Listen(l, q, limits)
+	s.x.Out.OK()
+	return true
+}
+
+// awaitsRoom holds back a listener whose pushes are unread, so that it does not ask for more.
+func (s *Ear) awaitsRoom(l *hub.Listener) bool {
+	full := l.Mailbox.Full()
+	if full {
+		s.x.Task.RunBy(s.x.Request.Now.Add(time.Millisecond))
+	}
+	return full
+}
+
+func (s *Ear) notary() *hub.Notary { return hub.NotaryOf(s.x.Env.Map(), s.x.Client.Labels().User) }
+
+func (s *Ear) listenUnused(args [][]byte) bool {
+	w := &exec.Words{Rest: args[1:]}
+	p := readPartition(w)
+	l := s.listener(w)
+	if l == nil {
+		return true
+	}
+	if s.awaitsRoom(l) {
+		return false
+	}
+	l.TellUnused(s.x.Env.Map(), p, s.notary())
 	s.x.Out.OK()
 	return true
 }

@@ -103,6 +103,8 @@ type ear struct {
 	// place is that of its next event, unless the tap is further on.
 	place pubsub.Place
 	keys  bool
+	// notary, if its listener takes passes, signs the places that it is told.
+	notary *Notary
 	// owed says that it is to be told its place, once the tap is past the record until. If that answers an ask, the gate
 	// must open first: a deposed active does not know of its successor's messages.
 	owed  bool
@@ -118,12 +120,15 @@ type ear struct {
 
 // Hearing is the arguments of LISTEN.FROM.
 type Hearing struct {
-	Partition record.PartitionID
-	Tag, Ask  uint64
-	Keys      bool
-	Branch    record.BranchID
-	Place     pubsub.Place // zero for the end of the log
-	Rights    auth.Rights  // its user's
+	Partition   record.PartitionID
+	Tag, Ask    uint64
+	Keys        bool
+	Branch      record.BranchID
+	Place       pubsub.Place // zero for the end of the log
+	Rights      auth.Rights  // its user's
+	Notary      *Notary      // its user's, or nil
+	Pass        pubsub.Pass
+	TakesPasses bool
 }
 
 // do runs an errand on the hub's thread.
@@ -228,9 +233,12 @@ func (h *Hub) hear(l *Listener, q Hearing) {
 	} else {
 		q.Place = pubsub.Place{}
 	}
+	if q.TakesPasses {
+		e.notary = q.Notary
+	}
 	o := t.Resume(q.Branch, q.Place.Record, !q.Keys)
 	if o.Behind && o.Next <= o.Saved && q.Rights&auth.Streams == 0 {
-		o = e.checkPlace(o)
+		o = e.checkPlace(o, &q)
 	}
 	if o.Lost && o.Behind && !q.Keys && h.missedNothing(e, q.Place.Record) {
 		o = partition.Outlook{Branch: o.Branch, Saved: o.Saved, Next: o.Saved + 1}
@@ -297,6 +305,9 @@ func (e *ear) catchUp() {
 
 func (e *ear) tell(word pubsub.Word, ask uint64) {
 	n := pubsub.Notice{Word: word, Partition: int(e.tap.Partition()), Tag: e.tag, Ask: ask, Branch: uint64(e.branch), Place: e.place}
+	if word == pubsub.At && e.notary != nil {
+		n.Signature = e.notary.sign(e.tap.Partition(), e.place.Record)
+	}
 	e.listener.Mailbox.Put(n.Push())
 }
 

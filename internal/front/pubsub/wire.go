@@ -76,7 +76,15 @@ const (
 	Crowded Word = "crowded"
 	// Copies has no place or tag. It names the Nodes that have a copy of the partition, or are being given one.
 	Copies Word = "copies"
+	// Unused has no tag. The partition's database has never been used, so its Signature is for the start of the log.
+	Unused Word = "unused"
 )
+
+// Pass is the cluster's word that a user was listening to a partition by the time of a record. So the user may go back that far.
+type Pass struct {
+	From      record.Index
+	Signature uint64 // or 0 for no pass
+}
 
 // Notice is a hub's push to a listener. Those that are Heard have no Tag, Ask or Branch, so that all listeners can share
 // their bytes. They belong to the tag of the last notice that was At.
@@ -85,6 +93,7 @@ type Notice struct {
 	Partition        int
 	Tag, Ask, Branch uint64
 	Place
+	Signature uint64 // of a Pass from the Place, if the listener has asked for one
 	record.Message
 	Nodes []string // their addresses
 }
@@ -99,7 +108,11 @@ func (n *Notice) Push() *Push {
 		w.Strings(n.Nodes...)
 		return &Push{Bytes: w.Buf}
 	}
-	w.Push(7)
+	if n.Signature == 0 {
+		w.Push(7)
+	} else {
+		w.Push(8)
+	}
 	w.Simple(string(n.Word))
 	for _, number := range [...]uint64{uint64(n.Partition), uint64(n.Record), n.Event} {
 		w.Int(int64(number))
@@ -110,16 +123,22 @@ func (n *Notice) Push() *Push {
 	for _, number := range [...]uint64{n.Tag, n.Ask, n.Branch} {
 		w.Int(int64(number))
 	}
+	if n.Signature != 0 {
+		w.Int(int64(n.Signature))
+	}
 	return &Push{Bytes: w.Buf}
 }
+
+// Pass returns the one that the notice brings.
+func (n *Notice) Pass() Pass { return Pass{n.Record, n.Signature} }
 
 // Parse reads a whole push, whose memory the message shares. It reports false if that is no notice.
 func (n *Notice) Parse(push []byte) bool {
 	head, rest, _ := resp.CutElement(push)
 	word, rest, _ := resp.CutElement(rest)
-	words := [...]Word{Heard, At, Retry, Lost, Crowded, Copies}
+	words := [...]Word{Heard, At, Retry, Lost, Crowded, Copies, Unused}
 	i := slices.IndexFunc(words[:], func(w Word) bool { return string(w) == string(word.Text) })
-	if i < 0 || head.Len != 7 && words[i] != Copies {
+	if i < 0 || head.Len != 7 && head.Len != 8 && words[i] != Copies {
 		return false
 	}
 	number := func() uint64 {
@@ -141,6 +160,9 @@ func (n *Notice) Parse(push []byte) bool {
 	n.Place = Place{record.Index(number()), number()}
 	if n.Word != Heard {
 		n.Tag, n.Ask, n.Branch = number(), number(), number()
+	}
+	if head.Len == 8 {
+		n.Signature = number()
 	}
 	for m := range Mail(rest).All() {
 		n.Message = m

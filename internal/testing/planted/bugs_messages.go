@@ -29,6 +29,11 @@ var _ = area([]bug{
 		name: "leaving-subscriber-misses-an-unsaved-message", test: "front/gateway.TestWhoeverIsCountedHearsTheMessage", family: "messages", odds: unseen,
 		edits: []edit{{"front/hub/hub.go", "t.Latest(departures != e.departures)", "t.Latest(false)"}},
 	},
+	// A user who may not follow changes goes back only as far as a pass that the cluster has signed.
+	{
+		name: "pass-is-not-checked", test: "front/gateway.TestAReaderHearsNoPastMessageAfterARoleChange", odds: unseen,
+		edits: []edit{{"front/hub/places.go", " || q.Pass.Signature != q.Notary.sign(q.Partition, q.Pass.From)", ""}},
+	},
 	// A message is posted only when the commands before it have been answered.
 	{
 		name: "publish-passes-a-transaction", test: "front/gateway.TestOnePublishersMessagesKeepTheirOrder",
