@@ -13,4 +13,9 @@ A cap on a limited user's patterns would have been simpler, but it would refuse 
 
 **Cost.** A listener with thousands of such patterns is sent long key events that it may not want. One of its direct subscribers that gains a prefix hears that once the other nodes have been told.
 
-**What is left.** A node's direct subscribers share its courier's matching. When both users subscribed straight to one node, the wait was still 1.3 s.
+**What that left.** A node's direct subscribers shared its courier's matching. When both users subscribed straight to one node, the wait was still 1.3 s.
+
+**The second fix.** A courier gives each user an account, and so a listener with its own queue of notices, as a gateway does. That needed no new rule for order: a subscriber still hears through one listener. Queues within one listener would have needed a place in each log for each queue.
+On real processes on a crowded machine the wait fell from 6.7 s to 0.01 s, in one run each. `TestOneUsersPatternsKeepNoOthersMessageWaitingAtANode` guards it.
+
+Each account has its own links, which stay. So a node opens at most 16, and further users share those in turn.

@@ -25,12 +25,17 @@ type Courier struct {
 
 	waiting []errand                // for the first map
 	account atomic.Pointer[account] // once it has that
+
+	// accountOf has that of each user who has subscribed, and opened those of them that are not the default user's.
+	accountOf map[string]*account
+	opened    []*account
 }
 
 // errand is work for the courier's thread. It is given nil if there is no map by its time.
 type errand struct {
-	run func(*account)
-	due host.Instant // 0 stands for a timeout after it is first seen
+	run  func(*account)
+	user string       // whose subscriber it is for, or ""
+	due  host.Instant // 0 stands for a timeout after it is first seen
 }
 
 // StartCourier returns one that learns the map from the node at addr. h must dial connections that need no login.
@@ -41,7 +46,7 @@ func StartCourier(h host.Host, addr string, timeout time.Duration) (*Courier, er
 	if err := g.startWorkers(); err != nil {
 		return nil, err
 	}
-	c := &Courier{worker: g.workers[0]}
+	c := &Courier{worker: g.workers[0], accountOf: map[string]*account{}}
 	c.task = c.worker.NewTask(c.run)
 	return c, nil
 }
@@ -68,12 +73,9 @@ func (c *Courier) run() {
 			e.due = w.now.Add(w.cfg.Timeout)
 		}
 	}
-	a := w.account(login{user: auth.DefaultUser})
-	if a.queues == nil {
-		a = nil
-	}
-	c.account.Store(a)
+	c.account.Store(c.accountFor(""))
 	c.waiting = slices.DeleteFunc(c.waiting, func(e errand) bool {
+		a := c.accountFor(e.user)
 		if a == nil && w.now < e.due {
 			return false
 		}
@@ -83,6 +85,31 @@ func (c *Courier) run() {
 	if len(c.waiting) > 0 {
 		c.task.RunBy(w.now.Add(time.Millisecond))
 	}
+}
+
+// mostUserAccounts bounds a courier's links, since each account has one to every node that it listens to.
+const mostUserAccounts = 16
+
+// accountFor returns nil until the account has a map. Each user's subscribers have one of their own, and so a listener, as
+// on a gateway. One user's patterns then keep no other's messages waiting (matching.go). Further users share them in turn.
+func (c *Courier) accountFor(user string) *account {
+	a := c.accountOf[user]
+	switch {
+	case a != nil:
+	case user == "" || user == auth.DefaultUser:
+		a = c.worker.account(login{user: auth.DefaultUser})
+	case len(c.opened) < mostUserAccounts:
+		a = c.worker.account(login{user: user}) // whose links log in no more than the courier's others
+		a.join()
+		c.opened, c.accountOf[user] = append(c.opened, a), a
+	default:
+		a = c.opened[len(c.accountOf)%mostUserAccounts]
+		c.accountOf[user] = a
+	}
+	if a.queues == nil {
+		return nil
+	}
+	return a
 }
 
 // Post sends mail home, after all that was posted before. done is called on the courier's thread, with an outcome
@@ -120,9 +147,14 @@ func (c *Courier) NewSubscriber(w loop.Waker) *Subscriber {
 	return &Subscriber{Mailbox: c.worker.office.NewMailbox(w), courier: c}
 }
 
+// do keeps a subscriber's errands in order, since they wait for the same account. Its user changes only with an Ask, and
+// the one before has been answered by then.
+func (s *Subscriber) do(run func(*account)) { s.courier.add(errand{run: run, user: s.user}) }
+
 // Ask begins a change for a courier's subscriber. Its answer comes through the mailbox.
 func (s *Subscriber) Ask(what Change) {
-	s.courier.do(func(a *account) {
+	s.user = what.user
+	s.do(func(a *account) {
 		if a == nil && !what.ends {
 			s.Mailbox.Put(&pubsub.Push{Answers: true, HangsUp: true}) // see change.mayRenew
 			return
@@ -131,15 +163,17 @@ func (s *Subscriber) Ask(what Change) {
 			s.Mailbox.Put(&pubsub.Push{Bytes: []byte("-" + errUnavailable + "\r\n"), Answers: true})
 			return
 		}
-		s.account = a
+		if len(s.topics) == 0 { // a connection may log in anew, and keep its subscriptions
+			s.account = a
+		}
 		s.start(what)
 	})
 }
 
 // SetLimits gives a courier's subscriber its user's new limits.
 func (s *Subscriber) SetLimits(limits *auth.Limits) {
-	s.courier.do(func(*account) { s.relimit(limits) })
+	s.do(func(*account) { s.relimit(limits) })
 }
 
 // Close ends the subscriptions of a courier's subscriber.
-func (s *Subscriber) Close() { s.courier.do(func(*account) { s.close() }) }
+func (s *Subscriber) Close() { s.do(func(*account) { s.close() }) }

@@ -2,8 +2,10 @@ package gateway_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/gateway"
@@ -59,6 +61,32 @@ func TestALimitedUsersPatternsCostOnlyTheMessagesThatItMayHear(t *testing.T) {
 		a.says("SET a:none:"+long+" 1", "+OK").says("SET a:7:"+long+" 1", "+OK")
 		greedy.expect(`*[$"pmessage" $"__keyspace*:7:*"…`).hearsNothing()
 	})
+}
+
+func TestOneUsersPatternsKeepNoOthersMessageWaitingAtANode(t *testing.T) {
+	const patterns, events = 1000, 10
+	w := newWorldOf(t, "a data pw prefix=a:\nb data pw prefix=b:\nroot all pw")
+	w.ShortIO = 0
+	dial := w.dialer("{x}")
+	greedy, modest := dial().says("AUTH a pw", "+OK"), dial().says("AUTH b pw", "+OK", "SUBSCRIBE b:{x}", "*[…")
+	subscribe := "PSUBSCRIBE"
+	for i := range patterns {
+		subscribe += fmt.Sprintf(" __keyspace*:p%d:*", i)
+	}
+	greedy.send(subscribe)
+	for range patterns {
+		greedy.next()
+	}
+	writes := slices.Repeat([]string{"SET a:{x}" + strings.Repeat("x", 60<<10) + ":p7: 1"}, events)
+	dial().says("AUTH root pw", "+OK").send(append(writes, "PUBLISH b:{x} 1")...)
+	modest.expect(message("b:{x}", 1))
+	heardAt := w.Now()
+	for range events {
+		greedy.expect(`*[$"pmessage" $"__keyspace*:p7:*"…`)
+	}
+	if lead := w.Now() - heardAt; lead < 2*time.Millisecond {
+		t.Errorf("the message came only %v before the last of the events that it follows", lead)
+	}
 }
 
 func TestPublishCountsOnlyThoseWhoMayHearIt(t *testing.T) {

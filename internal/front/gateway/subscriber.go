@@ -29,6 +29,7 @@ const (
 type Subscriber struct {
 	Mailbox *pubsub.Mailbox
 	courier *Courier // nil for a gateway's own client
+	user    string   // of its last Ask. It belongs to the connection's thread.
 
 	account *account
 	topics  map[pubsub.Topic]*member
@@ -81,13 +82,14 @@ type Change struct {
 	kind   pubsub.Kind
 	ends   bool
 	topics []pubsub.Topic
+	user   string
 	limits *auth.Limits
 	proto  int
 }
 
 // ChangeOf reads such a command.
 func ChangeOf(spec *command.Spec, args [][]byte, cl *command.Client) Change {
-	c := Change{name: spec.Name, ends: strings.HasSuffix(spec.Name, "unsubscribe"), limits: cl.Limits, proto: cl.Labels().Proto}
+	c := Change{name: spec.Name, ends: strings.HasSuffix(spec.Name, "unsubscribe"), user: cl.Labels().User, limits: cl.Limits, proto: cl.Labels().Proto}
 	switch spec.Name {
 	case "psubscribe", "punsubscribe":
 		c.kind = pubsub.Pattern
