@@ -244,7 +244,7 @@ func (c *client) emptyOutboxes(deadline host.Instant) bool {
 	w := c.w
 	for n := range receiptSets * (channels + shardChannels) {
 		receipts, partition := w.receipts(n % receiptSets)
-		for !c.learn(partition, c.exchange(c.routes.of(partition), c.publication(n/receiptSets, receipts, inScript))) {
+		for !c.learn(partition, c.exchange(c.activeOrLive(partition), c.publication(n/receiptSets, receipts, inScript))) {
 			if w.host.Now() > deadline {
 				w.record.Stuck(fmt.Sprint("no message got out of partition ", partition))
 				return false
@@ -261,6 +261,15 @@ func (c *client) liveNode() string {
 		c.routes.refresh("")
 	}
 	return c.routes.of(pick(c.w, c.w.followed))
+}
+
+// activeOrLive is for a partition that may not be followed, and so is known only from a MOVED. A node that is picked
+// blindly may have been removed, and a few timeouts there would use up the time that the cluster is given.
+func (c *client) activeOrLive(partition int) string {
+	if addr := c.routes.actives[partition]; addr != "" {
+		return addr
+	}
+	return c.liveNode()
 }
 
 // getsThrough reports whether a new subscriber hears a message, at a gateway or else at any node.
