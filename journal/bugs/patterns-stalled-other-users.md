@@ -19,3 +19,4 @@ A cap on a limited user's patterns would have been simpler, but it would refuse 
 On real processes on a crowded machine the wait fell from 6.7 s to 0.01 s, in one run each. `TestOneUsersPatternsKeepNoOthersMessageWaitingAtANode` guards it.
 
 Each account has its own links, which stay. So a node opens at most 16, and further users share those in turn.
+A user's first subscription at a node waits about two round trips more, for those links. `TestACrowdOfLimitedUsersPatternsHoldsUpNoMessage` timed that too, and its crowd no longer shared a listener. It now opens the links first, and takes its 80 users from one listener: without the fix that it guards, it takes 705 ms of 250.

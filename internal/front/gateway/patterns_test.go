@@ -103,18 +103,23 @@ func TestPublishCountsOnlyThoseWhoMayHearIt(t *testing.T) {
 }
 
 func TestACrowdOfLimitedUsersPatternsHoldsUpNoMessage(t *testing.T) {
-	const crowd = 80
+	const crowd, listeners = 80, 16 // which a node gives to users in turn, so that every 16th is of the crowd
 	file := "root all root"
-	for i := range crowd {
-		file += fmt.Sprintf("\nu%d data pw prefix=%0900d:", i, i)
+	for i := range crowd * listeners {
+		file += fmt.Sprintf("\nu%d data pw prefix=%0900d:", i, i/listeners)
 	}
 	w := newWorldOf(t, file)
 	w.ShortIO = 0
 	dial, channel := w.dialer(w.keyAt(w.machines[0], "k")), w.keyAt(w.machines[1], "k")
 	publisher := dial().says("AUTH root root", "+OK", "PUBLISH "+channel+" x", ":0")
 	var subscribers []*conn
-	for i := range crowd {
-		subscribers = append(subscribers, dial().says(fmt.Sprint("AUTH u", i, " pw"), "+OK"))
+	for i := range crowd * listeners {
+		c := dial().says(fmt.Sprint("AUTH u", i, " pw"), "+OK", "UNSUBSCRIBE", "*[…")
+		if i%listeners == 0 {
+			subscribers = append(subscribers, c)
+		} else {
+			c.Close()
+		}
 	}
 	w.Slow(w.machines[0], w.machines[1], 25*ms, 0) // so that bytes take time
 	w.takesAtMost(250*ms, func() {
