@@ -105,7 +105,8 @@ func TestAHiddenCrashClosesWhatItCannotKeepAndBreaksWatches(t *testing.T) {
 	if !errors.Is(err, redis.TxFailedErr) {
 		t.Errorf("a transaction whose key had changed got %v", err)
 	}
-	saying(t, <-popped, "EOF")
+	noError(t, watcher.RPush(ctx, "jobs", 1).Err())
+	noError(t, <-popped)
 	_, err = sub.ReceiveTimeout(ctx, time.Minute)
 	saying(t, err, "EOF")
 }

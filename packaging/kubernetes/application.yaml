@@ -1,4 +1,4 @@
-# An application with a gateway beside it. Copy the gateway and its volume into your own pods.
+# An application with a gateway beside it. Copy the gateway and its volumes into your own pods.
 
 apiVersion: apps/v1
 kind: Deployment
@@ -34,6 +34,9 @@ spec:
             - --tls-cert=/etc/baton/gateway.pem
             - --tls-key=/etc/baton/gateway.key
             - --allow-plaintext # for the application, on loopback
+            # With a supervisor, a crash of the gateway loses no element that the application has popped.
+            - --supervise
+            - --handover=/run/baton-gateway/handover
             - --workers=1
             - --log-format=json
           ports:
@@ -55,6 +58,7 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: credentials, mountPath: /etc/baton, readOnly: true}
+            - {name: handover, mountPath: /run/baton-gateway}
       containers:
         - name: application
           image: shop:latest
@@ -65,6 +69,7 @@ spec:
             allowPrivilegeEscalation: false
             capabilities: {drop: [ALL]}
       volumes:
+        - {name: handover, emptyDir: {medium: Memory}}
         - name: credentials
           secret:
             secretName: shop

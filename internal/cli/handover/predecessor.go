@@ -93,11 +93,7 @@ func (p *Predecessor) Prepare(g *gateway.Gateway, plaintext bool) error {
 }
 
 func loadScript(g *gateway.Gateway, m *message) {
-	scripts := g.Scripts().For(m.Owner)
-	if !m.Evaled {
-		scripts = scripts.Lasting()
-	}
-	_, _ = scripts.Load(m.Script) // its client gets the error, when it sends the source again
+	g.Scripts().Restore(m.Owner, !m.Evaled, m.Script)
 }
 
 // TakeOver gives g the connections as they come, until Close. The channel yields nil once the ports are g's alone, or

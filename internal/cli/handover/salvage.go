@@ -40,11 +40,13 @@ func (k *Keeper) Salvage(ctx context.Context, g *gateway.Gateway, nodes Nodes) (
 		return 0, len(k.left.held) - 1, err
 	}
 	defer unmap()
-	for _, left := range trails.Scripts() {
-		if s, err := g.Scripts().For(script.Owner(left.Owner)).Lasting().Load(left.Source); err == nil {
-			k.KeepScript(left.Owner, s.SHA1, s.Source)
+	var compiling sync.WaitGroup // beside the questions to the nodes, whose time is short
+	defer compiling.Wait()
+	compiling.Go(func() {
+		for _, left := range trails.LeftScripts() {
+			g.Scripts().Restore(script.Owner(left.Owner), left.Lasting, left.Source)
 		}
-	}
+	})
 	var orphans []orphan
 	var lastID uint64
 	for name, held := range k.left.held {
@@ -67,6 +69,7 @@ func (k *Keeper) Salvage(ctx context.Context, g *gateway.Gateway, nodes Nodes) (
 	known := k.Briefing().Nodes // the seeds may all have been retired
 	nodes.Addrs = slices.Concat(nodes.Addrs, known[:min(len(known), 8)])
 	settle(ctx, seriesOf(orphans), nodes)
+	compiling.Wait()
 	for _, o := range orphans {
 		if len(o.moved.Remains.Unanswered) > 0 {
 			continue

@@ -31,7 +31,7 @@ func (n *busyNode) serve(conn net.Conn) {
 		status, reply := n.answer(words[0] == "ONCE.SKIP", must(strconv.Atoi(words[5].(string))))
 		if n.requests++; n.requests%2 == 0 && len(n.replies) < n.sent {
 			n.count++
-			n.replies = append(n.replies, strconv.Itoa(n.count))
+			n.replies = append(n.replies, ":"+strconv.Itoa(n.count))
 		}
 		_, _ = fmt.Fprintf(conn, "*3\r\n:%s\r\n+%s\r\n$%d\r\n%s\r\n", words[1], status, len(reply), reply)
 	}
@@ -54,7 +54,7 @@ func (n *busyNode) answer(skipsTheRest bool, number int) (status, reply string) 
 
 func TestNoWriteOfADeadGatewayRunsBehindOneThatIsToRunAfresh(t *testing.T) {
 	const writes = 100
-	l, node := must(net.Listen("tcp", "127.0.0.1:0")), &busyNode{replies: []string{"1", "2"}, sent: writes, count: 2}
+	l, node := must(net.Listen("tcp", "127.0.0.1:0")), &busyNode{replies: []string{":1", ":2"}, sent: writes, count: 2}
 	defer l.Close()
 	go func() {
 		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
@@ -74,8 +74,19 @@ func TestNoWriteOfADeadGatewayRunsBehindOneThatIsToRunAfresh(t *testing.T) {
 		if r.Replies[i] == nil {
 			count++
 		}
-		if got := cmp.Or(string(r.Replies[i]), strconv.Itoa(count)); got != fmt.Sprint(i+1) {
+		if got := cmp.Or(string(r.Replies[i]), ":"+strconv.Itoa(count)); got != fmt.Sprint(":", i+1) {
 			t.Fatalf("INCR %d gets %s", i+1, got)
+		}
+	}
+}
+
+func TestANullTryOfABlockingPopIsNotItsReply(t *testing.T) {
+	for try, want := range map[bool]string{true: "", false: "*-1\r\n"} {
+		r := &trail.Remains{Replies: map[uint64][]byte{}, Unanswered: map[uint64]trail.Number{0: {ID: 7, Number: 1, Floor: 1, Try: try}}}
+		s := seriesOf([]orphan{{moved: &gateway.Moved{Remains: r}}})[0]
+		s.take(1, answer{"done", "*-1\r\n"})
+		if s.conclude(); string(r.Replies[0]) != want || len(r.Unanswered) > 0 {
+			t.Errorf("as a try %v, it has the reply %q, and %d are unanswered", try, r.Replies[0], len(r.Unanswered))
 		}
 	}
 }

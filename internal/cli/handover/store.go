@@ -122,7 +122,7 @@ func openTrails(file system.Descriptor) (_ *trail.Memory, unmap func(), _ error)
 	if err != nil {
 		return nil, nil, err
 	}
-	m, err := trail.Open(b)
+	m, err := trail.Open(b, system.ReleaseShared)
 	return m, func() { _ = unix.Munmap(b) }, err
 }
 

@@ -52,8 +52,8 @@ type message struct {
 
 	Port     *port             `cbor:",omitempty"`
 	Script   []byte            `cbor:",omitempty"`
-	Owner    script.Owner      `cbor:",omitempty"` // of the Script, beside which it is set
-	Evaled   bool              `cbor:",omitempty"` // the Script is not Lasting
+	Owner    script.Owner      `cbor:",omitempty"`                   // of the Script, beside which it is set
+	Evaled   bool              `cbor:",omitempty" json:",omitempty"` // the Script is not Lasting
 	Briefing *gateway.Briefing `cbor:",omitempty"`
 	Ready    *ready            `cbor:",omitempty"`
 

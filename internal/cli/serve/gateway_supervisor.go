@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -52,10 +53,12 @@ func (p *gatewayProcess) joinSupervisor(config *gateway.Config) (err error) {
 	if !p.supervised {
 		return nil
 	}
-	if p.supervisor, err = unixConn(os.NewFile(supervisorSocket, "supervisor")); err == nil && p.HideCrashes {
-		p.keeper, err = handover.NewKeeper(p.supervisor, config.MaxConnections, &p.held)
-		config.Keeper = p.keeper
+	p.supervisor, err = unixConn(os.NewFile(supervisorSocket, "supervisor"))
+	if err != nil || runtime.GOOS != "linux" && !p.HideCrashes {
+		return err
 	}
+	p.keeper, err = handover.NewKeeper(p.supervisor, config.MaxConnections, &p.held)
+	config.Keeper, config.KeepsAll = p.keeper, p.HideCrashes
 	return err
 }
 

@@ -66,15 +66,10 @@ func (s *Spec) MayPublish(args [][]byte, scripts *script.Cache) bool {
 }
 
 func (s *Spec) mayPublish(args [][]byte, scripts *script.Cache) bool {
-	var known *script.Script
-	switch s.Name {
-	case "eval":
-		known = scripts.FindSource(args[1])
-	case "evalsha":
-		known = scripts.Find(args[1])
-	default:
-		return s.Publishes() || s.Scope == Script && s.Write
+	if s.Scope != Script || !s.Write {
+		return s.Publishes()
 	}
+	known := s.cached(args, scripts)
 	return known == nil || known.MayPublish
 }
 

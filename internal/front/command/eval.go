@@ -46,6 +46,23 @@ func (s *Spec) Source(args [][]byte) []byte {
 	return nil
 }
 
+// cached returns any owner's copy of a Script command's script, or nil.
+func (s *Spec) cached(args [][]byte, scripts *script.Cache) *script.Script {
+	if s.ByHash() {
+		return scripts.Find(args[1])
+	}
+	return scripts.FindSource(args[1])
+}
+
+// Pops reports whether the command hands out something that nobody else will then be given.
+func (s *Spec) Pops(args [][]byte, scripts *script.Cache) bool {
+	if s.Scope != Script || !s.Write {
+		return s.HandsOver || s.Name == "xreadgroup"
+	}
+	known := s.cached(args, scripts)
+	return known != nil && known.MayPop
+}
+
 // SpellOut turns the arguments of a command that is ByHash into those of the one that brings this source.
 func SpellOut(args [][]byte, source []byte) {
 	args[0], args[1] = append([]byte("EVAL"), args[0][len("EVALSHA"):]...), source

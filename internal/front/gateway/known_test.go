@@ -61,6 +61,7 @@ func TestKnownIssueADrainCutsAPipelineThatStallsForLong(t *testing.T) {
 	known.Issue(t, err != nil, "its second command got %v", err)
 }
 
+// It has no supervisor.
 func TestKnownIssueAnElementIsLostWithItsGateway(t *testing.T) {
 	w := newWorld(t, gateway.Config{})
 	direct, c := w.dialer("q")(), w.dial().says("RPUSH q job", ":1")

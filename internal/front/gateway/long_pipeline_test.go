@@ -46,6 +46,22 @@ func TestAPipelineThatOutgrowsTheBudgetGetsEveryReply(t *testing.T) {
 	newWorld(t, gateway.Config{BufferBytes: 32 << 20}).dial().sendsBeforeReading(300)
 }
 
+func TestRefusalsLastToTheEndOfATransaction(t *testing.T) {
+	atEachDoor(t, gateway.Config{}, func(w *world, dial func() *conn) {
+		const echoes = 700
+		c, echo := dial(), "ECHO "+strings.Repeat("v", 256<<10)
+		w.ShortIO = 0
+		for range echoes {
+			c.send(echo)
+		}
+		c.send("MULTI")
+		for range echoes {
+			c.next()
+		}
+		c.expect(tooLong).says("INCR a", tooLong).says("EXEC", tooLong).says("GET a", "_")
+	})
+}
+
 func TestAPipelineMayTakeMinutesToArrive(t *testing.T) {
 	atEachDoor(t, gateway.Config{}, func(w *world, dial func() *conn) {
 		const reads = 20

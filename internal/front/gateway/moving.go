@@ -208,10 +208,7 @@ func (p *blockedPop) remainder() []byte {
 		args = p.client.starting.WithTimeout(args, p.until.Sub(p.client.worker.now))
 	}
 	var w resp.Writer
-	w.Array(len(args))
-	for _, arg := range args {
-		w.Bulk(arg)
-	}
+	w.Command(args)
 	return w.Buf
 }
 

@@ -19,7 +19,9 @@ type keeper struct {
 	read, written uint64
 }
 
-func newKeeper() *keeper { return &keeper{Memory: must(trail.Open(make([]byte, trail.Size(1))))} }
+func newKeeper() *keeper {
+	return &keeper{Memory: must(trail.Open(make([]byte, trail.Size(2)), func([]byte) {}))}
+}
 
 func (k *keeper) Keep(s host.Socket) *trail.Trail {
 	if k.Socket != nil {
@@ -48,7 +50,7 @@ func (k *keeper) Write(p []byte) (n int, err error) {
 }
 
 func newKeptWorld(t *testing.T) *world {
-	return newWorld(t, gateway.Config{Keeper: newKeeper()})
+	return newWorld(t, gateway.Config{Keeper: newKeeper(), KeepsAll: true})
 }
 
 // crash kills the gateway, and gives the next the kept connection. Its unanswered writes all run afresh.

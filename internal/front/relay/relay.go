@@ -88,26 +88,19 @@ func (r *Relay) Carries(p record.PartitionID) bool { return r != nil && r.carryi
 
 // Write adds a command whose reply is dropped, unless owe is called next.
 func (r *Relay) Write(args ...[]byte) {
-	writeRequest(&r.out, args)
+	r.out.Command(args)
 	r.unwanted++
-}
-
-func writeRequest(w *resp.Writer, args [][]byte) {
-	w.Array(len(args))
-	for _, arg := range args {
-		w.Bulk(arg)
-	}
 }
 
 // WriteJob writes a job as its client did, and returns how many commands that takes.
 func WriteJob(w *resp.Writer, j *exec.Job) (commands int) {
 	if !j.Exec {
-		writeRequest(w, j.Steps[0].Args)
+		w.Command(j.Steps[0].Args)
 		return 1
 	}
 	w.Strings("MULTI")
 	for _, st := range j.Steps {
-		writeRequest(w, st.Args)
+		w.Command(st.Args)
 	}
 	w.Strings("EXEC")
 	return len(j.Steps) + 2

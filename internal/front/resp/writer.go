@@ -142,6 +142,14 @@ func (w *Writer) BulkString(s string) {
 	}
 }
 
+// Command writes a request.
+func (w *Writer) Command(args [][]byte) {
+	w.Array(len(args))
+	for _, arg := range args {
+		w.Bulk(arg)
+	}
+}
+
 // Strings writes an array of strings.
 func (w *Writer) Strings(list ...string) {
 	w.Array(len(list))

@@ -3,6 +3,7 @@ package script
 import (
 	"bytes"
 	"errors"
+	"regexp"
 	"strings"
 
 	"example.com/baton/internal/front/script/codegen"
@@ -30,6 +31,7 @@ func compile(source []byte) (*Script, error) {
 		return nil, refusal("Error compiling script (new function): " + err.Error())
 	}
 	s.MayPublish = !s.NoWrites && mayPublish(body)
+	s.MayPop = !s.NoWrites && popName.Match(body)
 	return s, nil
 }
 
@@ -76,3 +78,6 @@ func (s *Script) cutShebang(source []byte) (body []byte, err error) {
 type refusal string
 
 func (r refusal) Error() string { return string(r) }
+
+// popName finds LPOP and its kin. A false match costs only some speed.
+var popName = regexp.MustCompile(`(?i)pop|getdel|xreadgroup`)

@@ -31,6 +31,8 @@ type Script struct {
 	NoWrites, DeclaresWrites, AllowOOM bool
 	// MayPublish is false only if no run of it can publish a message.
 	MayPublish bool
+	// MayPop says that its source names a command that hands an element out.
+	MayPop bool
 	// Lengthy is for its callers to note that a run has been too long for a lock.
 	Lengthy atomic.Bool
 

@@ -37,13 +37,14 @@ func (k *kernel) Write(p []byte) (int, error) {
 }
 
 func TestWhatRemainsIsAllThatHasHappenedSinceTheMark(t *testing.T) {
-	wrapped, broken := 0, 0
+	wrapped, broken, released := 0, 0, 0
 	for seed := range uint64(10) {
 		random, shared := rand.New(rand.NewPCG(seed, 0)), make([]byte, trail.Size(1))
-		memory, _ := trail.Open(shared)
+		memory, _ := trail.Open(shared, func(pages []byte) { clear(pages[:8<<20]); released++ })
 		k := &kernel{random: random}
 		c := memory.NewTrail(k, 0, 0)
-		var from trail.Mark
+		origin := c.Mark(0)
+		from := origin
 		var begun []trail.Mark
 		replies, numbers := map[uint64][]byte{}, map[uint64]trail.Number{}
 		k.returning = func() {
@@ -51,12 +52,13 @@ func TestWhatRemainsIsAllThatHasHappenedSinceTheMark(t *testing.T) {
 			if (got != nil) != c.Whole() {
 				t.Fatalf("seed %d: the trail is whole only to one side", seed)
 			}
-			if got != nil && (!bytes.Equal(got.Input, k.read[from.Input:]) || got.Written != k.written-from.Output ||
+			if got != nil && (!bytes.Equal(got.Input, k.read[from.Input-origin.Input:]) || got.Written != origin.Output+k.written-from.Output ||
 				!maps.EqualFunc(got.Replies, since(replies, from), bytes.Equal) || !maps.Equal(got.Unanswered, since(numbers, from))) {
 				t.Fatalf("seed %d: wrong remains after %d bytes", seed, len(k.read))
 			}
 		}
-		c.Begin(nil, nil)
+		c.MaySpill = seed%2 == 1
+		c.Begin(nil, trail.Prelude{}, nil)
 		for step := 0; step < 1000 && c.Whole(); step++ {
 			switch at := c.Mark(0); random.IntN(4) {
 			case 0:
@@ -76,7 +78,7 @@ func TestWhatRemainsIsAllThatHasHappenedSinceTheMark(t *testing.T) {
 			default:
 				if begun = append(begun, at); random.IntN(1+int(seed*seed)) == 0 { // so the later seeds overflow
 					begun = begun[random.IntN(len(begun)):]
-					from, from.Output = begun[0], k.written
+					from, from.Output = begun[0], origin.Output+k.written
 					c.Advance(begun[0])
 				}
 				begun = begun[:len(begun)-1]
@@ -89,8 +91,8 @@ func TestWhatRemainsIsAllThatHasHappenedSinceTheMark(t *testing.T) {
 			wrapped++
 		}
 	}
-	if wrapped == 0 || broken == 0 {
-		t.Errorf("%d trails went round their rings, and %d overflowed", wrapped, broken)
+	if wrapped == 0 || broken == 0 || released == 0 {
+		t.Errorf("%d trails went round their rings, %d overflowed, and %d spills were given back", wrapped, broken, released)
 	}
 }
 
@@ -107,7 +109,7 @@ func since[T any](all map[uint64]T, from trail.Mark) map[uint64]T {
 func TestMemoryOfAnotherVersionIsRefused(t *testing.T) {
 	shared := make([]byte, trail.Size(1))
 	shared[0] = 99
-	if _, err := trail.Open(shared); err == nil {
+	if _, err := trail.Open(shared, nil); err == nil {
 		t.Error("it was opened")
 	}
 }

@@ -18,6 +18,9 @@ func SharedMemory(bytes int) (Descriptor, error) {
 	return Descriptor(fd), nil
 }
 
+// ReleaseShared gives back whole pages of such a file, which then read as zeros.
+func ReleaseShared(pages []byte) { _ = unix.Madvise(pages, unix.MADV_REMOVE) } // if it fails, they are only kept
+
 // Progress returns how many bytes have been read from a TCP connection and written to it, by any process, give or take a
 // constant. It fails if either end has shut it, since the kernel counts that as a byte.
 func (d Descriptor) Progress() (read, written uint64, err error) {

@@ -15,6 +15,22 @@ var _ = area([]bug{
 	{
 		name: "late-pop-is-called-a-timeout", test: "front/gateway.TestAPopThatOutlastsItsTimeoutStillGivesItsElement",
 		family: "gateway", symptom: wrongEffect,
-		edits: []edit{{"front/gateway/blocking.go", "; !null {", "; !null && (p.client.worker.now < p.until || reply[0] == '-') {"}},
+		edits: []edit{{"front/gateway/blocking.go", "!once.TookNothing(reply) {", "!once.TookNothing(reply) && (p.client.worker.now < p.until || reply[0] == '-') {"}},
+	},
+	{
+		name: "pop-starts-on-a-broken-trail", test: "front/gateway.TestAPopsNumberIsOnTheTrailBeforeItRuns", odds: unseen,
+		edits: []edit{{"front/gateway/trailing_pops.go", "\t\treturn c.awaitsQuiet()\n", ""}},
+	},
+	{
+		name: "trail-breaks-behind-a-pop", test: "front/gateway.TestAPopsNumberIsOnTheTrailBeforeItRuns", odds: unseen,
+		edits: []edit{{"front/gateway/trailing_pops.go", "c.pops+c.elementBytes > 0", "c.elementBytes > 0"}},
+	},
+	{
+		name: "blocked-read-restarts-from-the-end", test: "front/gateway.TestABlockedStreamReadMissesNoEntryAtACrash", odds: unseen,
+		edits: []edit{{"front/gateway/trailing_pops.go", "c.trailing.trail; p.unresolved {", "c.trailing.trail; false {"}},
+	},
+	{
+		name: "refusals-end-inside-a-transaction", test: "front/gateway.TestRefusalsLastToTheEndOfATransaction", odds: unseen,
+		edits: []edit{{"front/gateway/cutoff.go", " && !c.multi.Open()", ""}},
 	},
 })
