@@ -216,7 +216,7 @@ func readALargeValue(t *testing.T, read string) {
 // Here it is the worker that cannot keep up. Commands that must still run stand among those that are refused in bulk.
 func TestRefusalsKeepTheirPlacesAmongAPipelinesReplies(t *testing.T) {
 	const clients, batches = 64, 40
-	w := newWorld(t, gateway.Config{RefuseAfter: 50 * time.Microsecond})
+	w := newWorld(t, gateway.Config{RefuseAfter: 4 * ms})
 	var conns []*conn
 	for range clients {
 		conns = append(conns, w.dial().send(slices.Repeat([]string{"GET a"}, 30)...).expect(slices.Repeat([]string{"_"}, 30)...))
@@ -228,6 +228,13 @@ func TestRefusalsKeepTheirPlacesAmongAPipelinesReplies(t *testing.T) {
 		}
 	}
 	w.pass(5 * ms)
+	w.Preempt = 0   // which only some builds heed
+	for range 400 { // with a sliver of a core it falls behind, however quick its code is
+		w.front.Process().Resume()
+		w.pass(5 * time.Microsecond)
+		w.front.Process().Pause()
+		w.pass(ms / 2)
+	}
 	w.front.Process().Resume()
 	refused := 0
 	for i, c := range conns {
