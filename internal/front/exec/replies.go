@@ -6,6 +6,7 @@ import (
 	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/invariant"
 	"example.com/baton/internal/replica/partition"
 )
 
@@ -19,6 +20,7 @@ type replies struct {
 
 	Held          []HeldReply
 	Head, Stamped int
+	audits        invariant.Pace
 }
 
 // HeldReply is the part of the output from Start to End, which waits for a gate.

@@ -82,6 +82,7 @@ func (s *session) flush(now host.Instant) error {
 	if len(s.unasked) > 0 && !s.lent {
 		s.insertUnasked()
 	}
+	s.Audit()
 	if len(s.Out.Buf) > exec.SmallBytes {
 		s.largeAt = now
 	}

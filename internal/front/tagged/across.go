@@ -19,7 +19,9 @@ const errOnlyDatabase0 = "ERR only database 0 has transactions across partitions
 func (ln *Link) submitLoose(h *once.Header, args [][]byte) {
 	x, p, tag, held := ln.x, record.PartitionID(h.Partition), h.Tag, exec.ArgBytes(args)
 	ln.requests, ln.Bytes = ln.requests+1, ln.Bytes+held
+	ln.audit.noteLoose(1, held)
 	answer := func(status once.Status, b []byte) {
+		ln.audit.noteLoose(-1, -held)
 		if ln.requests, ln.Bytes = ln.requests-1, ln.Bytes-held; !ln.closed {
 			ln.conn.Give(once.Answer{Tag: tag, Status: status, Bytes: b})
 			x.Task.Post()

@@ -1,0 +1,66 @@
+package tagged
+
+import (
+	"example.com/baton/internal/front/exec"
+	"example.com/baton/internal/platform/invariant"
+)
+
+// audit is a test build's recount of what a link holds. A count that drifted up would stop the link from being read.
+type audit struct {
+	pace                      invariant.Pace
+	looseRequests, looseBytes int // that the office holds
+}
+
+func (u *audit) noteLoose(requests, bytes int) {
+	if invariant.Checked {
+		u.looseRequests += requests
+		u.looseBytes += bytes
+	}
+}
+
+// run panics if a count is wrong.
+func (u *audit) run(ln *Link) {
+	if !invariant.Checked || ln.closed || !u.pace.Due() {
+		return
+	}
+	requests, bytes := u.looseRequests, u.looseBytes
+	for tr := range ln.tracks.all {
+		requests += u.checkAnswers(tr)
+		bytes += tr.answerBytes
+		if tr.runner != nil {
+			requests += u.checkRunner(tr)
+			bytes += tr.charged
+		}
+	}
+	invariant.Equal("the number of a link's unanswered requests", ln.requests, requests)
+	invariant.Equal("the size of a link's requests and answers", ln.Bytes, bytes)
+}
+
+// checkAnswers returns how many the track holds.
+func (u *audit) checkAnswers(tr *track) (answers int) {
+	u.pace.Step()
+	bytes := 0
+	for a := tr.first; a != nil; a = a.next {
+		u.pace.Step()
+		invariant.Must((a.next == nil) == (a == tr.last), "a track's answers end with its last")
+		answers++
+		bytes += len(a.Bytes)
+	}
+	invariant.Equal("the size of a track's answers", tr.answerBytes, bytes)
+	return answers
+}
+
+// checkRunner returns how many of the track's requests have not ended.
+func (u *audit) checkRunner(tr *track) (requests int) {
+	invariant.Must(tr.track == tr, "a runner serves one track")
+	bytes := 0
+	for i := range tr.queue {
+		u.pace.Step()
+		bytes += exec.ArgBytes(tr.queue[i].args)
+	}
+	invariant.Equal("the size of a track's queue", tr.requestBytes, bytes)
+	if tr.running {
+		requests++
+	}
+	return requests + len(tr.queue)
+}
