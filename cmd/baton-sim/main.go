@@ -44,7 +44,7 @@ func newCommand() *cobra.Command {
 		RunE:          func(cmd *cobra.Command, _ []string) error { return s.run(cmd.OutOrStdout()) },
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&s.family, "family", string(simulation.Cluster), "cluster: whole nodes under load; gateway: the same, with gateways; transactions: that, with transactions across slots; queues: that, on Redis streams; sweeps: transactions amid scans, flushes and short lifetimes; messages: the same, with publishers and subscribers too; databases: that, with databases above 0; leases: actives are replaced while they hold leases; refills: disks are slow while spares are filled; recovery: voters lose their maps, and an operator runs baton recover; votes: the Raft group alone; membership: the same, around changes of voters")
+	flags.StringVar(&s.family, "family", string(simulation.Cluster), "cluster: whole nodes under load; gateway: the same, with gateways; transactions: that, with transactions across slots; queues: that, on Redis streams; sweeps: transactions amid scans, flushes and short lifetimes; messages: the same, with publishers and subscribers too; databases: that, with databases above 0; pipelines: dense pipelines of plain commands through gateways; leases: actives are replaced while they hold leases; refills: disks are slow while spares are filled; recovery: voters lose their maps, and an operator runs baton recover; votes: the Raft group alone; membership: the same, around changes of voters")
 	flags.Uint64Var(&s.from, "from", 1, "the first seed")
 	flags.Uint64Var(&s.count, "count", 100, "how many seeds to run")
 	flags.UintVar(&s.parallel, "parallel", uint(runtime.GOMAXPROCS(0)), "how many to run at once")

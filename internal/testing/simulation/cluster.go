@@ -35,8 +35,10 @@ type shape struct {
 	gateways         int
 	databases        int // in use, above 0
 	gateway          gateway.Config
+	pipelines        workload.Pipelines
 	clientPause      time.Duration // in place of the workload's own, unless it is 0
 	faults           []fault       // from which the storm's are chosen
+	extraFaults      []fault       // which are in every storm
 	storm            time.Duration // how long faults go on
 	gap, longest     time.Duration // the mean time between faults, and the most that one lasts
 	ambushOdds       int           // one in this many turning points is met by a fault; 0 for none
@@ -156,6 +158,9 @@ func (c *cluster) startLoad() {
 		config.Bulky = c.shape.bulky
 		if c.shape.queues {
 			config.Families = []workload.Family{workload.Queues, workload.Queues, workload.Queues, workload.Strings, workload.Transactions}
+		}
+		if c.shape.pipelines.Clients > 0 {
+			addPipelines(&config, c.shape.pipelines)
 		}
 		for _, g := range c.relays {
 			config.Gateways, config.GatewayTimeout = append(config.Gateways, g.addr), c.shape.gateway.Timeout

@@ -5,7 +5,7 @@
 // and their clients. Votes runs only the Raft group, which makes it cheap enough to search restarts during elections densely.
 // Membership does the same for bad disks during changes of voters. Recovery takes the maps of too many voters, and
 // has an operator force votes and partitions. Leases cuts off actives that hold leases, under busy clients.
-// Refills stalls disks while spares are filled.
+// Refills stalls disks while spares are filled. Pipelines keeps gateways' links busy with plain commands.
 //
 // A seed replays exactly in the same kind of build. Only builds that check locks preempt
 // threads between blocking calls, so search with -tags invariants.
@@ -33,6 +33,7 @@ type Family string
 const (
 	Cluster      Family = "cluster"
 	Gateway      Family = "gateway"
+	Pipelines    Family = "pipelines"
 	Messages     Family = "messages"
 	Transactions Family = "transactions"
 	Queues       Family = "queues"
@@ -66,6 +67,8 @@ func Run(family Family, seed uint64, trace io.Writer) Result {
 		err = runCluster(r, newShape(r).withLevel(seed).withOtherTiming(r).withAge(seed).withReads(seed).withLoads(seed), (*cluster).weatherStorm)
 	case Gateway:
 		err = runCluster(r, newShape(r).withLevel(seed).withOtherTiming(r).withAge(seed).withReads(seed).withLoads(seed).withGateways(r), (*cluster).weatherStorm)
+	case Pipelines:
+		err = runCluster(r, newShape(r).withOtherTiming(r).withReads(seed).withGateways(r).forPipelines(r), (*cluster).weatherStorm)
 	case Databases:
 		shape := newShape(r).withLevel(seed).withOtherTiming(r).withAge(seed).withReads(seed).withLoads(seed).withGateways(r)
 		shape.databases = pick(r, 1, 2, 3)
@@ -90,7 +93,7 @@ func Run(family Family, seed uint64, trace io.Writer) Result {
 	case Membership:
 		err = runMembership(r)
 	default:
-		return Result{Err: fmt.Errorf("there is no family %q: choose %s, %s, %s, %s, %s, %s, %s, %s, %s, %s, %s or %s", family, Cluster, Gateway, Transactions, Queues, Sweeps, Messages, Databases, Leases, Refills, Recovery, Votes, Membership)}
+		return Result{Err: fmt.Errorf("there is no family %q: choose %s, %s, %s, %s, %s, %s, %s, %s, %s, %s, %s, %s or %s", family, Cluster, Gateway, Pipelines, Transactions, Queues, Sweeps, Messages, Databases, Leases, Refills, Recovery, Votes, Membership)}
 	}
 	r.counts["simulated seconds"] = int(r.world.Now().Seconds())
 	r.counts["events"] = int(r.world.Events())

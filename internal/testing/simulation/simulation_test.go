@@ -46,6 +46,7 @@ func TestSample(t *testing.T) {
 			"fault: gateway killed", "fault: gateway paused", "fault: gateway cut off", "refills", "epochs: handover", "epochs: recovery",
 			"calls through a gateway in a calm", "sweeps through a gateway",
 		}},
+		{Pipelines, 12, []string{"fault: stranded with a gateway", "fault: blackout", "epochs: failover", "epochs: recovery", "calls that a gateway left in doubt"}},
 		{Transactions, 16, []string{"transactions across slots", "fault: gateway killed", "fault: gateway paused", "epochs: failover", "epochs: handover", "refills"}},
 		{Queues, 8, []string{"transactions across slots", "epochs: failover", "epochs: handover", "refills", "streams from a snapshot"}},
 		{Sweeps, 16, []string{"transactions across slots", "sweeps through a gateway", "flushes", "epochs: failover", "epochs: handover"}},
@@ -74,7 +75,7 @@ func TestSample(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
-	for _, family := range []Family{Cluster, Gateway, Transactions, Messages, Votes, Membership} {
+	for _, family := range []Family{Cluster, Gateway, Pipelines, Transactions, Messages, Votes, Membership} {
 		hashes := map[uint64]bool{}
 		for seed := range uint64(5) {
 			var trace bytes.Buffer

@@ -47,6 +47,9 @@ func (c *cluster) startStorm() {
 	if c.relays != nil {
 		c.mix = append(c.mix, swarm(c.run, gatewayFaults)...)
 	}
+	for range len(c.mix)/6 + 1 { // so that they keep their share
+		c.mix = append(c.mix, c.shape.extraFaults...)
+	}
 	c.every(c.shape.gap, func() bool {
 		c.strikeMidWrite(pick(c.run, c.inService()...), pick(c.run, 0, 500))
 		return c.mix != nil
@@ -112,6 +115,10 @@ func (c *cluster) outage() time.Duration {
 
 // forAWhile records a fault of some servers, and undoes it later, or when the storm ends.
 func (c *cluster) forAWhile(what string, undo func(), victims ...*server) {
+	c.forThisLong(c.outage(), what, undo, victims...)
+}
+
+func (c *cluster) forThisLong(d time.Duration, what string, undo func(), victims ...*server) {
 	c.did(what, victims)
 	var ends []func()
 	for _, s := range victims {
@@ -132,7 +139,7 @@ func (c *cluster) forAWhile(what string, undo func(), victims ...*server) {
 		}
 	}
 	c.undos = append(c.undos, once)
-	c.world.After(c.outage(), once)
+	c.world.After(d, once)
 }
 
 func (c *cluster) heal() {

@@ -56,6 +56,7 @@ type Config struct {
 	Gateways       []string
 	GatewayClients int
 	GatewayTimeout time.Duration // as they were started with
+	Pipelines      Pipelines
 	// Crossings has those clients send transactions, scripts and commands across slots too.
 	Crossings bool
 	// Bulky adds a client at each gateway whose transactions publish, and rename a value that is too large to travel.
@@ -173,6 +174,7 @@ func Start(h Host, record *check.Recorder, config Config) *Workload {
 			w.clients.start(w.newClient(fmt.Sprint("stale", i), patience).runStale)
 		}
 		w.startGatewayClients()
+		w.startPipelines()
 		w.startMessaging()
 		for i, style := range config.Consumers {
 			w.startConsumer(fmt.Sprint(style, i), style)
