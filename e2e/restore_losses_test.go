@@ -55,3 +55,38 @@ func TestARecoveryDuringARestoreEndsAndTheRestoreGoesOn(t *testing.T) {
 		t.Errorf("the key is %q", sold)
 	}
 }
+
+func TestAPartitionThatServedDuringARestoreIsNotLoadedAnew(t *testing.T) {
+	const partitions = 256
+	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: partitions})
+	dir := d.backUp()
+	o := operate(t, testcluster.New(t, testcluster.Options{Nodes: 7, NoInit: true}))
+	first := o.cluster.Command(o.ctx, "restore", dir, "--parallel", "1")
+	o.must(first.Start())
+	soon(t, "a partition to serve", func() bool {
+		s, err := o.cluster.Status(o.ctx)
+		return err == nil && len(s.Partitions) > 0 && s.Partitions[0].Serving
+	})
+	o.must(first.Process.Kill())
+	saying(t, first.Wait(), "killed")
+
+	row, key := o.status().Partitions[0], keyOfFirstPartition(partitions)
+	app := gatewayApp(t, o.cluster, 0)
+	o.must(app.Set(o.ctx, key, "sold", 0).Err())
+	sound, emptied := o.cluster.Named(row.Replicas[0]), []*testcluster.Node{o.cluster.Named(row.Active), o.cluster.Named(row.Replicas[1])}
+	sound.Kill()
+	o.await("the node has left the set", func(s *admin.Status) bool { return s.Partitions[0].Serving && s.Partitions[0].Epoch > row.Epoch })
+	testcluster.KillAtOnce(emptied...)
+	o.must(sound.Restart(o.ctx))
+	for _, n := range emptied {
+		o.must(n.Wipe())
+		o.must(n.Restart(o.ctx))
+	}
+	o.await("all are back", func(s *admin.Status) bool { return s.Controller != "" && client.Count(s).Up == 7 })
+
+	o.cli("recover", "--yes", "--accept-torn")
+	o.cli("restore", dir)
+	if seat := succeeds(app.Get(o.ctx, key).Result())(t); seat != "sold" {
+		t.Errorf("the key is %q", seat)
+	}
+}

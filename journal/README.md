@@ -34,6 +34,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [changes-of-voters](changes-of-voters.md): A hole in that rule just after a change of voters, and how it was closed
 - [dead-voters](dead-voters.md): Letting a bare majority restart while the other nodes are dead
 - [lines-of-maps](lines-of-maps.md): Fencing off the maps from before a forced vote
+- [floors](floors.md): Telling old disks from current ones, with no cost to writes
 - [fenced-recovery](fenced-recovery.md): Stopping the nodes that a recovery gives up, and keeping their writes
 - [addresses](addresses.md): Nodes that restart at new addresses, and copies of a running node's folder
 - [controller-traffic](controller-traffic.md): Why the controller of 1,000 nodes choked on its own traffic

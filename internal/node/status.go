@@ -233,7 +233,7 @@ func describePartition(m *partmap.Map, p int, info *partition.Info, nodes map[pa
 	case len(row.Absent) > 0:
 		row.Problem = "no member is left: waiting for " + strings.Join(row.Absent, ", ") + " to come back, or for baton recover"
 	default:
-		row.Problem = "no member is left: comparing the restarted nodes' copies; if two or all are empty or damaged, waiting for baton recover"
+		row.Problem = "no member is left: comparing the restarted nodes' copies; if two or all are empty, damaged or out of date, waiting for baton recover"
 	}
 	return row
 }

@@ -14,7 +14,8 @@ Only such a branch accepts a misfit. Before, a recovery from a sound copy also m
 
 **Tests.** `TestAConsumerOfAChangeThatWasLeftOutGetsOneSnapshot`, `TestACopyThatNeverMetAChangeThatWasLeftOutKnowsOfIt` and `TestARecoveryFromASoundCopyAcceptsNoOtherCopysMisfit`.
 
-**What remains.** A copy whose files are corrupt too takes a snapshot as it starts, and is then an ordinary damaged copy: `TestKnownIssueACopyWithCorruptFilesForgetsThatAChangeWasLeftOut`. Its snapshot has no field to say more. We did not build the alternative, which is to treat every recovery from a damaged copy as one that mends. That would cost consumers their unread changes after one disk fault, to guard against two faults at once.
+**A damaged copy.** One whose files are corrupt too takes a snapshot as it starts, and forgets the record. At first we left that, since it takes two faults at once. But a snapshot is only dear, and a kept change is wrong.
+So any forced recovery from a damaged copy now gives consumers one: `TestARecoveryFromACopyWithCorruptFilesGivesConsumersASnapshot`. Its branch has a tag of its own. With the same tag it would also have accepted the misfits of other copies, whose keys may differ from its own.
 
 **Cost.** Those consumers get the effect of their unread changes from before the recovery, and not the changes.
 One in 65,536 branches of an earlier release's recoveries and restores has those bits by chance, and gives a needless snapshot. If the active meets the record only after a recovery has begun, as in its unsaved tail, it takes a second `baton recover`.

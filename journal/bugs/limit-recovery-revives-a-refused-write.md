@@ -1,6 +1,6 @@
 # A recovery from an old disk can revive a write that was refused
 
-**Found by** the simulator, and shown on real processes by an independent tester (a model). It is open: `e2e/known/leads/recovery_revives_a_refused_write.py`.
+**Found by** the simulator, and shown on real processes by an independent tester (a model). [Floors](../floors.md) have since fixed it, by a form of the last design below, but for [a limit](../../docs/limits.md#old-disks). The test is `TestAForcedRecoveryRevivesNoRefusedWrite`.
 
 **Cause.** An active logs a write and is deposed. Once it sees a saved branch without the write, it answers `MOVED`. If every copy with that branch is then lost, and `baton recover` goes on from an image of the disk in between, the write is back.
 

@@ -1,6 +1,6 @@
 # Two old disks pass for current ones
 
-**Found by** reading the promises, which assume it away. It is open: `TestKnownIssueTwoOldDisksLoseAWriteWithoutAWord`.
+**Found by** reading the promises, which assume it away. [Floors](../floors.md) have since narrowed it to the last few seconds' writes, and to old disks on most voters. The argument below holds only for those: `TestKnownIssueTwoDisksFromAMomentAgoPassForCurrentOnes`.
 
 **How it shows.** A set's three nodes stop. Two start from earlier images, and the partition serves without the later writes, and without an operator.
 If the third comes back, it [sets them aside](old-disks-erased-the-current-one.md), and status says so. That takes one lost write which its disk knows to be saved, as it learns from the next.
@@ -16,7 +16,7 @@ The same holds for a majority of the voters and their map.
 
 ## A third disk that comes back late
 
-It [finds the loss](pruned-log-hid-a-loss.md) as long as the active lists a branch that began before its last saved change. It is erased if the partition has written past that sequence, and has then had 256 role changes and a trim: `TestKnownIssueTwoOldDisksThatHaveOutgrownTheThirdEraseIt`.
+It [finds the loss](pruned-log-hid-a-loss.md) as long as the active lists a branch that began before its last saved change. It is erased if the partition has written past that sequence, and has then had 256 role changes and a trim.
 
 It cannot tell. In one run the others lose its last 1,000 writes and take 2,000 more. In another they lose nothing, and take 1,000 that leave the same keys. After the trim, both runs list branches at the same sequences, and the third disk is the same.
 

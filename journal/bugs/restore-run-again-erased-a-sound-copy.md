@@ -8,6 +8,6 @@
 
 **Fix.** A copy is set aside for any loss that the two logs show. The partition is still loaded anew: a former member also has data when an active dies just after its load, so to wait for an operator then would stop restores at a single fault.
 
-**Test.** `TestACopyIsSetAsideIfItsPartitionHasBeenLoadedAnew`. `e2e/known/restore_loads_a_served_partition_anew.py` shows what is left.
+**Test.** `TestACopyIsSetAsideIfItsPartitionHasBeenLoadedAnew`. [Floors](../floors.md) have since ended the second load.
 
 **Cost.** None.

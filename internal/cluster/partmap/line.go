@@ -33,7 +33,7 @@ func (m *Map) Renewed(term uint64, wall time.Time) *Map {
 		next.Index = m.Index + terms*indexStep + micros%indexStep // so that no two lines have one number
 	}
 	next.Line, next.Term, next.NewVoter, next.LastNode = next.Index, term, 0, m.LastNode+nodeStep
-	next.Leaver = 0
+	next.Leaver, next.Cuts = 0, nil
 	if m.Level() >= format.Level4 {
 		served := m.served()
 		next.Fence, next.Ancestors = next.Index, served[max(0, len(served)-mostAncestors):]

@@ -19,6 +19,7 @@ type Request struct {
 	Totals   *admin.Totals    `cbor:",omitempty"`
 	Scope    Scope            `cbor:",omitempty"`
 	Nodes    []partmap.NodeID `cbor:",omitempty"` // with the scope Named; with Totals, the voters that are asked
+	Floors   *floorsQuestion  `cbor:",omitempty"` // with Totals, from format level 5 on
 }
 
 // Response answers a Request.
@@ -26,8 +27,9 @@ type Response struct {
 	ID uint64
 	controller.Result
 	Censuses []*Census
-	Totals   *admin.Totals `cbor:",omitempty"`
-	MapIndex uint64        // of a map in which the request has taken effect
+	Totals   *admin.Totals   `cbor:",omitempty"`
+	Floors   []partmap.Floor `cbor:",omitempty"`
+	MapIndex uint64          // of a map in which the request has taken effect
 	Refusal  string
 	Retry    bool
 }

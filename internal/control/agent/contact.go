@@ -219,7 +219,7 @@ func (a *Agent) handle(p *contact, from partmap.Member, m *message, now host.Ins
 	case m.Stopwatch != nil:
 		a.heardStopwatchCall(from.Node, m.Stopwatch, now)
 	case m.Update != nil:
-		return a.maps.take(m.Update, p.last.Controller != 0)
+		return a.takeUpdate(m.Update, p.last.Controller != 0)
 	case m.Request != nil:
 		a.serve(from.Node, m.Request)
 	case m.Response != nil:

@@ -12,15 +12,16 @@ import (
 )
 
 type reporting struct {
-	reported   *controller.Report // nil if the controller is owed one
-	reportedAt host.Instant
-	repeats    int            // of that report
-	probed     host.Instant   // what the last probe asked to have echoed
-	prober     partmap.NodeID // who passed it on, until it is answered
-	surveyed   uint64         // the map of the last round of ticks before that answer
-	troubles   troubles
-	relevant   uint64 // the last map that changed one of this node's entries
-	ahead      *controller.Ahead
+	reported    *controller.Report // nil if the controller is owed one
+	reportedAt  host.Instant
+	repeats     int            // of that report
+	probed      host.Instant   // what the last probe asked to have echoed
+	prober      partmap.NodeID // who passed it on, until it is answered
+	surveyed    uint64         // the map of the last round of ticks before that answer
+	troubles    troubles
+	relevant    uint64 // the last map that changed one of this node's entries
+	ahead       *controller.Ahead
+	firstFloors []partmap.Floor // see noteFirstFloors
 }
 
 // report tells the controller of any change at once, and of none now and then.
@@ -34,7 +35,7 @@ func (a *Agent) report(now host.Instant) {
 		Opening: min(d.Opening, 1), Changing: d.Changing > 0,
 		Proposals: d.Proposals, Answers: d.Answers, Stalls: d.Stalls, Lacking: d.Lacking, Asking: d.Asking, Awaited: d.Awaited,
 		Full: a.Node.Full(), Starved: a.Node.Starved(), Ahead: a.ahead, Stamped: a.stamped(),
-		Loading: a.holdings.loading, StuckFills: d.StuckFills,
+		Loading: a.holdings.loading, StuckFills: d.StuckFills, Floors: a.firstFloors,
 	}
 	a.limitPermit(now)
 	if !r.Loading { // or the plan would find no room for the copies that it has not counted yet

@@ -11,6 +11,7 @@ import (
 // Every node keeps the cluster's totals, for gateways' INFO and for the status page's past. The controller gathers them
 // in rounds. It asks each voter, which adds up its subscribers, and each question carries the result of the round before.
 // So a round is one small message each way on connections that are open already, and nothing is lost with the controller.
+// The answers also bring the actives' floors (floors.go).
 
 const (
 	// Rounds are a second apart, or as far apart as lets the controller ask 20 voters a second.
@@ -41,7 +42,10 @@ func (a *Agent) GatherTotals(heard *admin.Totals) {
 	if r.running = true; r.result != nil {
 		heard = r.result
 	}
-	a.addTotals(heard, Subscribers, func(sum *admin.Totals) {
+	q := Request{Totals: heard, Scope: Subscribers, Floors: a.askForFloors()}
+	a.addTotals(q, func(all *Response) {
+		a.hearFloors(q.Floors, all.Floors)
+		sum := all.Totals
 		sum.Time, sum.Counts = max(a.host.Wall().UnixMilli(), 1), sum.Plus(heard.Counts)
 		a.keepWholeCount(sum, heard)
 		*r = round{endedAt: a.host.Now().Sub(0), result: sum}
@@ -68,20 +72,24 @@ func (a *Agent) keepWholeCount(sum, last *admin.Totals) {
 // serveTotals answers a question of a round. A voter also answers for its subscribers, but for those that are asked too.
 func (a *Agent) serveTotals(q *Request, respond func(*Response)) {
 	if q.Scope != Subscribers {
-		respond(&Response{Totals: a.Node.Census(Question{Totals: q.Totals}).Totals})
+		respond(a.ownPart(q))
 		return
 	}
-	a.addTotals(q.Totals, 0, func(sum *admin.Totals) { respond(&Response{Totals: sum}) }, func(n *partmap.Node) bool {
+	a.addTotals(Request{Totals: q.Totals, Floors: q.Floors}, respond, func(n *partmap.Node) bool {
 		return a.subscribes(n) && !slices.Contains(q.Nodes, n.ID)
 	})
 }
 
+func (a *Agent) ownPart(q *Request) *Response {
+	return &Response{Totals: a.Node.Census(Question{Totals: q.Totals}).Totals, Floors: a.ownFloors(q.Floors)}
+}
+
 // addTotals tells the chosen nodes the cluster's totals, and adds up their answers. The controller, which asks with
 // the scope Subscribers, asks itself as one of the voters. Any other node adds its own part here.
-func (a *Agent) addTotals(cluster *admin.Totals, scope Scope, finish func(*admin.Totals), chosen func(*partmap.Node) bool) {
-	sum, timeout := new(admin.Totals), censusTime(a.view())
-	if scope != Subscribers {
-		sum, timeout = a.Node.Census(Question{Totals: cluster}).Totals, timeout/2
+func (a *Agent) addTotals(q Request, finish func(*Response), chosen func(*partmap.Node) bool) {
+	all, timeout := &Response{Totals: new(admin.Totals)}, censusTime(a.view())
+	if q.Scope != Subscribers {
+		all, timeout = a.ownPart(&q), timeout/2
 	}
 	var ids []partmap.NodeID
 	for _, n := range a.view().Nodes {
@@ -89,15 +97,15 @@ func (a *Agent) addTotals(cluster *admin.Totals, scope Scope, finish func(*admin
 			ids = append(ids, n.ID)
 		}
 	}
-	q := Request{Totals: cluster, Scope: scope}
-	if scope == Subscribers {
+	if q.Scope == Subscribers {
 		q.Nodes = ids
 	}
-	inTurns(ids, roundWidth, func() { finish(sum) }, func(id partmap.NodeID, done func()) {
+	inTurns(ids, roundWidth, func() { finish(all) }, func(id partmap.NodeID, done func()) {
 		a.call(id, q, timeout, func(r *Response) {
 			if r.Totals != nil {
-				sum.Add(r.Totals)
+				all.Totals.Add(r.Totals)
 			}
+			all.Floors = append(all.Floors, r.Floors...)
 			done()
 		})
 	})

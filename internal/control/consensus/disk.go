@@ -37,8 +37,9 @@ type update struct {
 }
 
 type snapshot struct {
-	At  position
-	Map *partmap.Map // nil for a node that has not been sent one
+	At     position
+	Map    *partmap.Map   // nil for a node that has not been sent one
+	Floors partmap.Floors `cbor:",omitempty"`
 }
 
 // position is a place in a Raft log.
@@ -93,7 +94,7 @@ func newFile(h host.Host, m *partmap.Map, self partmap.NodeID) *file {
 
 // Create writes the Raft file of a new cluster's first node.
 func Create(h host.Host, self partmap.NodeID, m *partmap.Map) error {
-	return newFile(h, m, self).replace(peer.Encode(&update{Term: 1, Commit: 1, Snapshot: &snapshot{position{1, 1}, m}}), reserveBytes)
+	return newFile(h, m, self).replace(peer.Encode(&update{Term: 1, Commit: 1, Snapshot: &snapshot{At: position{1, 1}, Map: m}}), reserveBytes)
 }
 
 // Join writes the Raft file of a node that joins with an empty folder. So a voter that finds none later has lost it. One
@@ -207,8 +208,8 @@ func (f *file) advance(encoder blockfile.Encoder, offset int64) {
 	f.synced.Store(&extent{f.rewrites, offset, encoder})
 }
 
-// read replays the file into storage, and returns the map of its snapshot. It tells found of any damage.
-func (f *file) read(storage *raft.MemoryStorage, found func(error)) (m *partmap.Map, err error) {
+// read replays the file into storage, and returns its last snapshot. It tells found of any damage.
+func (f *file) read(storage *raft.MemoryStorage, found func(error)) (last snapshot, err error) {
 	disk := f.host.Disk()
 	r, err := blockfile.Open(disk, FileName, label(f.owner))
 	if err == nil {
@@ -222,32 +223,32 @@ func (f *file) read(storage *raft.MemoryStorage, found func(error)) (m *partmap.
 		f.emptied = u.Emptied
 		if f.advance(r.Encoder, r.Offset); u.Snapshot != nil {
 			f.snapshotIndex = u.Snapshot.At.Index
-			if m = u.Snapshot.Map; m != nil {
-				m.AddDatabases()
+			if last = *u.Snapshot; last.Map != nil {
+				last.Map.AddDatabases()
 			}
 		}
 		if err := u.replay(storage); err != nil {
-			return nil, blockfile.ReadError(FileName, err)
+			return snapshot{}, blockfile.ReadError(FileName, err)
 		}
 	}
 	switch {
 	case !blockfile.Damaged(err):
-		return nil, blockfile.ReadError(FileName, err)
+		return snapshot{}, blockfile.ReadError(FileName, err)
 	case errors.Is(err, fs.ErrNotExist): // see Open
 	case f.offset == 0 || !r.EndsInZeros():
 		found(blockfile.ReadError(FileName, fmt.Errorf("%w, or a crash tore its last write", err)))
 		f.damaged.Store(f.offset > 0) // else there is nothing to write yet
 	}
 	if f.offset == 0 {
-		return nil, nil
+		return snapshot{}, nil
 	}
 	// What a killed process wrote may not be durable yet, and will now be counted as such.
 	out, err := disk.Open(FileName, host.Buffered)
 	if err != nil {
-		return nil, err
+		return snapshot{}, err
 	}
 	f.reserveEnd, err = out.Size()
-	return m, errors.Join(err, out.Sync(), out.Close(), disk.Sync())
+	return last, errors.Join(err, out.Sync(), out.Close(), disk.Sync())
 }
 
 func (u *update) replay(storage *raft.MemoryStorage) error {

@@ -34,7 +34,7 @@ func TestKillAtEveryPointOfAWriteThenAPowerCut(t *testing.T) {
 			for term := uint64(1); ; term++ {
 				var whole *update
 				if term%2 == 1 {
-					whole = &update{Term: term, Snapshot: &snapshot{position{1, 1}, founded()}}
+					whole = &update{Term: term, Snapshot: &snapshot{At: position{1, 1}, Map: founded()}}
 				}
 				synced = must(term, f.save(whole, &update{Term: term}))
 			}
@@ -63,7 +63,7 @@ func FuzzRaftFile(f *testing.F) {
 		h := w.NewMachine("m").Boot()
 		must(must(h.Disk().Open(FileName, host.Buffered)).WriteAt(content, 0))
 		raftFile := newFile(h, founded(), 1)
-		if m, err := raftFile.read(raft.NewMemoryStorage(), func(error) {}); err == nil && (m != nil && m.Name(1) != "n1" || raftFile.offset > int64(len(content))) {
+		if m, err := raftFile.read(raft.NewMemoryStorage(), func(error) {}); err == nil && (m.Map != nil && m.Map.Name(1) != "n1" || raftFile.offset > int64(len(content))) {
 			t.Errorf("read %+v up to offset %d", m, raftFile.offset)
 		}
 	})

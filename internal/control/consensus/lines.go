@@ -4,9 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/cluster/peer"
 	"example.com/baton/internal/platform/host"
-	"example.com/baton/internal/storage/blockfile"
 )
 
 // lines keeps a history of the map that may have been lost apart from the one that goes on without it.
@@ -48,12 +46,13 @@ func (g *Group) stamped(m *Message) *Message {
 func (g *Group) sameLine(from partmap.NodeID, m *Message, now host.Instant) (bool, error) {
 	switch {
 	case m.Map != nil:
-		first := &partmap.Map{}
-		if err := blockfile.Decode(m.Map, first); err != nil {
+		first, err := decodeState(m.Map)
+		if err != nil {
 			return false, err
 		}
-		if g.accepts(from, first) {
-			g.Applied(first, nil)
+		if g.accepts(from, first.Map) {
+			g.TakeFloors(first.Line, first.Floors)
+			g.Applied(first.Map, nil)
 		}
 	case g.inEarlierLine() || g.writing && g.line() > g.View().Line: // until adoptLine has had its turn, or a new line is on disk
 	case m.Line > g.line():
@@ -61,7 +60,7 @@ func (g *Group) sameLine(from partmap.NodeID, m *Message, now host.Instant) (boo
 	case m.Line < g.line():
 		if at := g.toldAt[from]; at == 0 || now.Sub(at) >= g.Timing.Election {
 			g.toldAt[from] = now
-			g.Send(from, g.stamped(&Message{Map: peer.Encode(g.current)}))
+			g.Send(from, g.stamped(&Message{Map: g.encodeState()}))
 		}
 	default:
 		return true, nil

@@ -52,9 +52,9 @@ func TestAVoterWithAFullDiskTakesASnapshotIntoItsReserve(t *testing.T) {
 	h, saved := m.Boot(), false
 	h.Go(func() {
 		f := newFile(h, founded(), 1)
-		must(0, f.save(&update{Term: 1, Snapshot: &snapshot{position{1, 1}, founded()}}, nil))
+		must(0, f.save(&update{Term: 1, Snapshot: &snapshot{At: position{1, 1}, Map: founded()}}, nil))
 		m.Disk().Capacity = m.Disk().Used()
-		saved = must(true, f.save(&update{Term: 2, Snapshot: &snapshot{position{2, 9}, founded()}}, nil))
+		saved = must(true, f.save(&update{Term: 2, Snapshot: &snapshot{At: position{2, 9}, Map: founded()}}, nil))
 	})
 	must(0, w.RunUntil(func() bool { return saved }, time.Second))
 	m.PowerCut()
@@ -74,13 +74,13 @@ func outlastReserve(t *testing.T, free int64) (saved bool) {
 	h := m.Boot()
 	h.Go(func() {
 		f := newFile(h, founded(), 1)
-		must(0, f.save(&update{Term: 1, Snapshot: &snapshot{position{1, 1}, founded()}}, nil))
+		must(0, f.save(&update{Term: 1, Snapshot: &snapshot{At: position{1, 1}, Map: founded()}}, nil))
 		m.Disk().Capacity = m.Disk().Used() + free
 		for i := uint64(2); i <= last; i++ {
 			var whole *update
 			change := &update{Term: 1}
 			if change.add([]*pb.Entry{{Term: new(uint64(1)), Index: &i, Data: []byte(largeName(0))}}); f.isLong() {
-				whole = &update{Term: 1, Snapshot: &snapshot{position{1, i - 1}, founded()}, Entries: change.Entries}
+				whole = &update{Term: 1, Snapshot: &snapshot{At: position{1, i - 1}, Map: founded()}, Entries: change.Entries}
 			}
 			must(0, f.save(whole, change))
 		}

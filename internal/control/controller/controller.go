@@ -7,7 +7,7 @@
 //	which nodes are down, cut off or slow   nodes.go, trial.go, standing.go
 //	joins and operators' requests           requests.go
 //	where the copies belong                 plan.go, memory.go, copies.go
-//	each partition's next epoch             roles.go, recovery.go, spares.go, donors.go
+//	each partition's next epoch             roles.go, recovery.go, floors.go, spares.go, donors.go
 //	an operator's forced recovery           force.go, fence.go, rivals.go, unlisted.go
 package controller
 
@@ -52,6 +52,8 @@ type Report struct {
 	Ahead       *Ahead               `cbor:",omitempty"`
 	Stamped     format.Level         `cbor:",omitempty"` // the level of its folder, while that is above its map's
 	Memory      Memory
+	// Floors are those of the epochs that it has opened last, while a restore is unfinished. Otherwise rounds gather them.
+	Floors []partmap.Floor `cbor:",omitempty"`
 }
 
 // Equal reports whether two reports say the same.
@@ -70,6 +72,8 @@ type Config struct {
 	// Resign asks for another controller.
 	Resign func()
 	Log    *slog.Logger
+	// Floors are those in the Raft log. The controller takes them over.
+	Floors partmap.Floors
 }
 
 // Controller lasts for one term. What it knows beyond the map, it learns again from reports.
@@ -91,6 +95,7 @@ type Controller struct {
 	unsettled unsettled
 	stuck     map[record.PartitionID]stuckFills
 	fence     fence
+	floors    floors
 	dirty     bool
 	accusing  bool   // a report has made a new accusation since the last inquiry
 	decided   uint64 // the map's index at the last decision
@@ -103,7 +108,10 @@ type Controller struct {
 
 // New returns the controller of a term that has just begun.
 func New(cfg Config, now host.Instant) *Controller {
-	return &Controller{Config: cfg, began: now, since: now, nodes: map[partmap.NodeID]*nodeState{}, stuck: map[record.PartitionID]stuckFills{}}
+	return &Controller{
+		Config: cfg, began: now, since: now, nodes: map[partmap.NodeID]*nodeState{}, stuck: map[record.PartitionID]stuckFills{},
+		floors: floors{known: cfg.Floors},
+	}
 }
 
 // Report takes a node's report, and says whether Decide has news.
@@ -191,6 +199,9 @@ func (c *Controller) Decide(m *partmap.Map, now host.Instant) (*partmap.Command,
 	c.fence.note(m)
 	if d.outnumber() {
 		return d.Command, d.again
+	}
+	if !m.Formed {
+		d.hearFirstFloors()
 	}
 	d.listUnlisted()
 	d.judgeNodes()

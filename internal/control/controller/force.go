@@ -33,7 +33,8 @@ func (d *draft) surveyed() bool {
 type choice struct {
 	partition record.PartitionID
 	answers   []answer
-	kept      answer // from no node if the operator has yet to choose, or if a database stays given up
+	kept      answer        // from no node if the operator has yet to choose, or if a database stays given up
+	cut       []partmap.Cut // of the kept copy, if it needs one
 	loss      admin.Loss
 }
 
@@ -128,6 +129,9 @@ func (d *draft) choose(p record.PartitionID, answers []answer, keep []string, sp
 		c.kept = d.highest(p, candidates)
 	}
 	c.loss.Source, c.loss.Seq = d.m.Name(c.kept.from.Node), uint64(c.kept.Seq)
+	if turn, found := d.abandonedFrom(c.kept); found {
+		c.cut, c.loss.Seq = []partmap.Cut{{Partition: p, Epoch: c.kept.Branch.Epoch(), Keep: turn.Index - 1}}, uint64(turn.Seq)
+	}
 	return c
 }
 
@@ -167,7 +171,7 @@ func (d *draft) restartFrom(c choice) {
 			others.Set = append(others.Set, partmap.Member{Node: id})
 		}
 	}
-	d.forced[p] = true
+	d.forced[p], d.Cuts = true, append(d.Cuts, c.cut...)
 	d.Changes = append(d.Changes, partmap.Change{Partition: p, Entry: d.recovered(p, others, c.kept.from, partmap.ForcedRecovery)})
 }
 
@@ -193,7 +197,7 @@ func answered(answers []answer, id partmap.NodeID) bool {
 }
 
 // missing names the nodes that may hold a better copy than any that has answered: the rest of the set and, unless a
-// member has a sound copy, every node that is down, since the map does not say who once held one.
+// member has a sound and current copy, every node that is down, since the map does not say who once held one.
 func (d *draft) missing(e *partmap.Entry, answers []answer) []string {
 	var ids []partmap.NodeID
 	for _, m := range e.Set {
@@ -201,7 +205,7 @@ func (d *draft) missing(e *partmap.Entry, answers []answer) []string {
 			ids = append(ids, m.Node)
 		}
 	}
-	if !slices.ContainsFunc(ofMembers(e, answers), answer.sound) {
+	if !slices.ContainsFunc(ofMembers(e, answers), func(a answer) bool { return a.sound() && !d.outdated(a) }) {
 		for _, n := range d.m.Nodes {
 			if n.Down && !n.Joining && !e.Names(n.ID) {
 				ids = append(ids, n.ID)

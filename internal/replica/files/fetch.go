@@ -29,6 +29,11 @@ type round struct {
 	lastCall     bool
 	// outwaited says that the silent nodes have had their time, from this copy or from one that it asked.
 	outwaited bool
+	// probed says that some were asked only whether they hold what a name needs (crowded.go). The holders do. All are
+	// asked again at askAgainAt.
+	probed     bool
+	holders    []partmap.NodeID
+	askAgainAt host.Instant
 }
 
 // Sources is the nodes that may hold a partition's history. A node removes its copy only once it is none of them.
@@ -121,6 +126,7 @@ type Fetch struct {
 	// Last is the newest record that is wanted, and Branch its branch. Those up to Until are not wanted.
 	Last, Until record.Index
 	Branch      record.BranchID
+	Need        Need
 }
 
 // Partition returns the partition whose history is wanted.
@@ -134,7 +140,9 @@ func (f *Files) AskNext(l *log.Log, from Sources) *Fetch {
 		return nil
 	}
 	o.detached = l.Reattach(o.detached) // a cut can make them meet
-	running := slices.DeleteFunc(f.Unrefused(from), func(id partmap.NodeID) bool { return from.Map.Node(id).Down })
+	running := slices.DeleteFunc(f.Unrefused(from), func(id partmap.NodeID) bool {
+		return from.Map.Node(id).Down || slices.Contains(o.holders, id)
+	})
 	if len(running) == 0 || !f.MaySearch(l) {
 		return nil
 	}
@@ -142,7 +150,7 @@ func (f *Files) AskNext(l *log.Log, from Sources) *Fetch {
 	last := l.PiecesStart().Index
 	o.fetching = &Fetch{
 		partition: from.Partition, generation: f.Base.Generation, Source: source,
-		Last: last, Until: f.unwanted(l).Index, Branch: l.BranchAt(last),
+		Last: last, Until: f.unwanted(l).Index, Branch: l.BranchAt(last), Need: o.need,
 	}
 	if n := len(o.detached); n > 0 && o.detached[n-1].Last < last {
 		o.fetching.Until = max(o.fetching.Until, o.detached[n-1].Last)
@@ -182,7 +190,7 @@ func (f *Files) EndFetch(l *log.Log, pieces []history.Piece, answer Supply) {
 			if p.Last <= o.absent.Index {
 				o.absent = record.Point{}
 			}
-			o.gone = earlier(o.gone, start)
+			o.gone, o.crowdedOut = earlier(o.gone, start), earlier(o.crowdedOut, start)
 		}
 		asked = p.First - 1
 	}

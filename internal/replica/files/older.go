@@ -2,8 +2,8 @@ package files
 
 // How a copy gets the history that it lacks.
 //
-// A copy can be without older records for three reasons: it was refilled from a snapshot, a file was
-// damaged, or it trimmed them before a name began. All three are handled alike.
+// A copy can be without older records for four reasons: it was refilled from a snapshot, a file was
+// damaged, it trimmed them before a name began, or its disk was full (crowded.go). All are handled alike.
 // The log's pieces are always one unbroken stretch that ends at the newest record on disk. Pieces beyond
 // a gap are kept aside, detached. The copy fetches backwards from the start of the stretch, and takes
 // the detached pieces back when it reaches them.
@@ -54,6 +54,9 @@ type older struct {
 	gone record.Point
 	// stored says that the bounds came from the disk, and so may be stored before a map tells the format level.
 	stored bool
+	// crowdedOut is the end of the records that were trimmed for a full disk although a name needed them.
+	crowdedOut record.Point
+	need       Need
 
 	fetching *Fetch
 	round

@@ -47,6 +47,7 @@ type Fate uint8
 // The fates.
 const (
 	StillWanted Fate = iota // it will fetch that again, and consumers keep their places
+	CrowdedOut              // likewise, for as long as a name needs it (crowded.go)
 	Unwanted
 	Gone // no name is owed it either
 )
@@ -59,11 +60,15 @@ func (f *Files) Drop(l *log.Log, p *Prefix, fate Fate) {
 	if p.attached == 0 {
 		point.Seq = p.Last.Seq // the true end is unknown; a guess that is too early only makes a stream wait before it is told
 	}
-	if fate != StillWanted {
+	switch fate {
+	case StillWanted:
+	case CrowdedOut:
+		// The others' refusals were of an earlier record. But the silent ones get no more time, or trims could put the end off for ever.
+		o.crowdedOut, o.round = later(o.crowdedOut, point), round{waitingSince: o.waitingSince, outwaited: o.outwaited}
+	case Unwanted:
 		o.trimmed = later(o.trimmed, point)
-	}
-	if fate == Gone {
-		o.gone = later(o.gone, point)
+	case Gone:
+		o.trimmed, o.gone = later(o.trimmed, point), later(o.gone, point)
 	}
 }
 

@@ -16,6 +16,7 @@ package keeper
 
 import (
 	"errors"
+	"math"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -136,6 +137,17 @@ func (k *Keeper) RoomForCopies() int64 {
 func (k *Keeper) HasRoomForOlder() bool {
 	free, err := k.space()
 	return err != nil || !k.outOfSpace.Load() && free >= k.unsnapshotted.Load()+k.Journal.Used()+k.Journal.Size()*3/4
+}
+
+// RoomToKeep is how much older history may be fetched for a name, and not be trimmed again at the next checkpoint.
+func (k *Keeper) RoomToKeep() int64 {
+	switch {
+	case !k.HasRoomForOlder():
+		return 0
+	case k.Env.HoldHistory:
+		return math.MaxInt64
+	}
+	return k.most.Load() - k.Shelf.Bytes() - k.Journal.Size()/2
 }
 
 // readersFillDisk reports that the disk would not be full without the replaced snapshots that are still being read.

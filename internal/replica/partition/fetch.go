@@ -22,6 +22,7 @@ func (c *Copy) sources(m *partmap.Map) files.Sources {
 func (c *Copy) tickHistory(t *Tick, d *Duties) {
 	f, l, from := &c.files, &c.log, c.sources(t.Map)
 	c.holdOlder(t.Map)
+	c.noteNeed(t.Now)
 	// A map that is older than the epoch which the copy follows may not name the nodes that have its history.
 	if c.lacksHistory() && c.maySearch() && t.Map.Entries[c.id].Epoch >= c.seal {
 		if over := f.SearchIsOver(l, from, t.Now); over {
@@ -83,6 +84,30 @@ func (f *Fetch) Finish(pieces []history.Piece, answer files.Supply, m *partmap.M
 		c.askForTick()
 	}
 	return next
+}
+
+// FinishProbe is Finish for a fetch that had no room, and only asked whether its source holds what a name needs.
+func (f *Fetch) FinishProbe(answer files.Supply) {
+	c := f.copy
+	c.lock()
+	defer c.unlock()
+	if !c.files.Awaits(f.Fetch) {
+		return
+	}
+	c.files.EndProbe(&c.log, answer)
+	if answer != files.Unanswered {
+		c.askForTick()
+	}
+}
+
+// HoldsOlder answers a probe. The copy may be in any role.
+func (c *Copy) HoldsOlder(after record.Seq, last record.Index, branch record.BranchID) files.Supply {
+	c.lock()
+	defer c.unlock()
+	if c.Loading() {
+		return files.Unanswered
+	}
+	return c.files.HoldsOlder(&c.log, after, last, branch)
 }
 
 // ReadOlder returns some records that end with the one at an index of a branch. The copy may be in any role.

@@ -7,6 +7,7 @@ import (
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/format"
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/files"
 	"example.com/baton/internal/storage/record"
 )
@@ -14,6 +15,31 @@ import (
 func (c *Copy) lacksHistory() bool { return c.files.LacksHistory(&c.log) }
 
 func (c *Copy) trimPoint() record.Point { return c.files.TrimPoint(&c.log, false) }
+
+// noteNeed tells the search which name it is for, if any.
+func (c *Copy) noteNeed(now host.Instant) {
+	var need files.Need
+	for r := range c.consumers.named {
+		if !r.Reset && c.files.Lacks(&c.log, r.Seq) && c.formatLevel() >= format.Level5 {
+			need = files.Need{Named: true, After: max(need.After, r.Seq)}
+		}
+	}
+	if moved := c.files.SetNeed(need, now); moved {
+		c.historyMoved()
+	}
+}
+
+// successor returns the member to which the active should hand over, if any. One that holds the history which a name
+// needs comes first, if this copy has no room for that.
+func (c *Copy) successor(m *partmap.Map) (_ partmap.Member, holds, ok bool) {
+	for _, member := range c.lead.entry.Set {
+		if slices.Contains(c.files.Holders(), member.Node) && m.MaySucceed(member) {
+			return member, true, true
+		}
+	}
+	to, ok := m.Successor(c.id)
+	return to, false, ok
+}
 
 // holdOlder looks after the changes that a name needs, and that this copy does not have.
 //

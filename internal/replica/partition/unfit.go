@@ -7,6 +7,7 @@ package partition
 //
 // If no copy is fit, a forced recovery accepts the keys as they are. Its branch says so (record.Branch.Mends), to every
 // copy and for as long as a consumer can resume from before it. A recovery whose active has met no misfit accepts none.
+// But a copy whose files were corrupt has forgotten any, so its branch is Doubted, and consumers get a snapshot too.
 
 import (
 	"slices"
@@ -28,11 +29,11 @@ func (c *Copy) acceptedThrough() record.Index {
 	return 0
 }
 
-// mendedAfter returns the last recovery that has accepted a misfit, if that came after a branch. The records before it
-// do not add up to the keys, so a consumer that has read them, or would, needs a snapshot.
+// mendedAfter returns the last recovery that may have accepted a misfit, if that came after a branch. The records before
+// it need not add up to the keys, so a consumer that has read them, or would, needs a snapshot.
 func (c *Copy) mendedAfter(id record.BranchID) (recovery record.Branch, mended bool) {
 	for _, b := range slices.Backward(c.log.Branches) {
-		if b.Mends() {
+		if b.Doubted() {
 			return b, b.ID > id
 		}
 	}

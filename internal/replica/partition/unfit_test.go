@@ -6,7 +6,6 @@ import (
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/replica/admit"
 	"example.com/baton/internal/replica/partition"
-	"example.com/baton/internal/testing/known"
 )
 
 // startWithMisfit saves a record that fits only the keys in a's memory, and some writes after it.
@@ -104,7 +103,7 @@ func TestARecoveryFromASoundCopyAcceptsNoOtherCopysMisfit(t *testing.T) {
 	want(k, "whether the copy that lacks a change is damaged", b.AnswerAsUnused().Damaged, true)
 }
 
-func TestKnownIssueACopyWithCorruptFilesForgetsThatAChangeWasLeftOut(t *testing.T) {
+func TestARecoveryFromACopyWithCorruptFilesGivesConsumersASnapshot(t *testing.T) {
 	k, a, b, c := startWithMisfit(t)
 	at := a.open(partition.StreamRequest{Origin: partition.FromNow}).position()
 	a.restart()
@@ -112,5 +111,5 @@ func TestKnownIssueACopyWithCorruptFilesForgetsThatAChangeWasLeftOut(t *testing.
 	k.epoch(partmap.ForcedRecovery, set(a, b, c))
 	k.wait(outwait)
 	k.settle(a, b, c)
-	known.Issue(t, !a.open(at).Snapshot, "a consumer keeps the change")
+	want(k, "a snapshot for a consumer", a.open(at).Snapshot, true)
 }

@@ -33,6 +33,7 @@ const (
 	wantSnapshot want = iota // the snapshot's Base, then each block with an advice in front, then an empty frame
 	wantRecords              // stretches from Index on, until the link can take over
 	wantOlder                // stretches back from record Index of Branch, from a copy in any role
+	wantHolder               // only whether a copy in any role has those, back to the change After; from level 5 on
 	endOfWants
 )
 
@@ -48,6 +49,7 @@ type bulkRequest struct {
 	Until record.Index
 	// Awaited says that consumers may be waiting for the older history.
 	Awaited bool
+	After   record.Seq `cbor:",omitempty"`
 }
 
 // stretch describes the records in the next frame. If First is 0 there is no such frame, and the answer has ended.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 
 	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/replica/files"
@@ -19,16 +20,26 @@ func (ls *Links) FetchOlder(o *partition.Fetch) {
 
 // older is what a source has sent of a fetch.
 type older struct {
-	drafts []history.Draft // newest first
-	answer files.Supply
-	class  scheduler.Class
+	drafts  []history.Draft // newest first
+	answer  files.Supply
+	class   scheduler.Class
+	room    int64 // that the disk has left for them
+	fitting int   // how many of them begin within that
 }
 
 // fetchOlder fetches up to a segment's worth. What came before a failure is kept.
 func (f *filler) fetchOlder(o *partition.Fetch) error {
-	var got older
+	got := older{room: math.MaxInt64}
+	if o.Need.Named {
+		got.room = f.Keeper.RoomToKeep()
+	}
+	if got.room <= 0 {
+		answer, err := f.probe(o)
+		o.FinishProbe(answer)
+		return err
+	}
 	err := f.draftOlder(o, &got)
-	if n := f.Keeper.OneSegment(got.drafts); n < len(got.drafts) {
+	if n := min(got.fitting, f.Keeper.OneSegment(got.drafts)); n < len(got.drafts) {
 		got.drafts, got.answer = got.drafts[:n], files.Supplied // the next fetch asks for the rest again
 	}
 	var segment history.Segment
@@ -55,9 +66,31 @@ func (f *filler) fetchOlder(o *partition.Fetch) error {
 	return nil
 }
 
+// sourceIsDown spares each of the fetches that are queued for a frozen node a timeout of its own.
+func (f *filler) sourceIsDown() bool {
+	node := f.Map().Node(f.source.id)
+	return node != nil && node.Down
+}
+
+// probe asks whether the source holds the history that a name needs.
+func (f *filler) probe(o *partition.Fetch) (files.Supply, error) {
+	if f.sourceIsDown() {
+		return files.Unanswered, nil
+	}
+	if err := f.connect(); err != nil {
+		return files.Unanswered, err
+	}
+	q := bulkRequest{Want: wantHolder, Partition: o.Partition(), Index: o.Last, Branch: o.Branch, After: o.Need.After}
+	if err := f.conn.SendValue(q); err != nil {
+		return files.Unanswered, err
+	}
+	var h stretch
+	err := f.conn.ReceiveValue(&h)
+	return h.Supply, err
+}
+
 func (f *filler) draftOlder(o *partition.Fetch, got *older) error {
-	// Each of the fetches that are queued for a frozen node would otherwise wait out its own timeout.
-	if node := f.Map().Node(o.Source); node != nil && node.Down {
+	if f.sourceIsDown() {
 		return nil
 	}
 	if !f.Keeper.HasRoomForOlder() {
@@ -83,6 +116,10 @@ func (f *filler) draftOlder(o *partition.Fetch, got *older) error {
 		}
 		s.Run, last, branch = bytes.Clone(s.Run), s.First-1, s.Previous
 		got.drafts, got.class = append(got.drafts, o.Draft(&s)), h.Advice.heed(f.scheduler)
+		if got.room > 0 {
+			got.fitting++
+		}
+		got.room -= int64(len(s.Run))
 	}
 	return err
 }

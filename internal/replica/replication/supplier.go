@@ -56,6 +56,9 @@ func (u *supplier) serve(q *bulkRequest) error {
 	if q.Want == wantOlder {
 		return u.sendOlder(source, q)
 	}
+	if q.Want == wantHolder {
+		return u.conn.SendValue(stretch{Supply: source.HoldsOlder(q.After, q.Index, q.Branch)})
+	}
 	if u.pin == nil {
 		u.pin = source.Pin()
 	}

@@ -17,9 +17,9 @@ type BranchID uint64
 // NewBranchID returns an id for epoch e.
 func NewBranchID(e Epoch, random uint32) BranchID { return BranchID(e)<<32 | BranchID(random) }
 
-// mendTag ends the id of a Lossy branch that Mends. Every release stores and passes on an id as it is, so this needs
-// no format level. An earlier release may have drawn it by chance, which costs consumers a needless snapshot.
-const mendTag, mendTagMask BranchID = 0x6d64, 0xffff
+// These tags end the id of a Lossy branch that Mends, or is only Doubted. Every release stores and passes on an id as it
+// is, so they need no format level. An earlier release may have drawn one by chance, which costs consumers a needless snapshot.
+const mendTag, doubtTag, tagMask BranchID = 0x6d64, 0x6462, 0xffff
 
 // Epoch is the epoch that opened the branch.
 func (id BranchID) Epoch() Epoch { return Epoch(id >> 32) }
@@ -60,14 +60,19 @@ type Branch struct {
 }
 
 // Mends reports that the branch's forced recovery took keys which the records before it do not add up to.
-func (b Branch) Mends() bool { return b.Lossy && b.ID&mendTagMask == mendTag }
+func (b Branch) Mends() bool { return b.Lossy && b.ID&tagMask == mendTag }
 
-// SetMends says whether a new branch does that, which only a Lossy one can.
-func (b *Branch) SetMends(mends bool) {
+// Doubted reports that it may have. A damaged copy does not know.
+func (b Branch) Doubted() bool { return b.Mends() || b.Lossy && b.ID&tagMask == doubtTag }
+
+// Tag says whether a new branch mends, or else begins on a damaged copy. Only a Lossy one is marked for either.
+func (b *Branch) Tag(mends, damaged bool) {
 	switch {
 	case b.Lossy && mends:
-		b.ID = b.ID&^mendTagMask | mendTag
-	case b.Mends():
+		b.ID = b.ID&^tagMask | mendTag
+	case b.Lossy && damaged:
+		b.ID = b.ID&^tagMask | doubtTag
+	case b.Doubted():
 		b.ID ^= 1
 	}
 }

@@ -31,6 +31,14 @@ var _ = area([]bug{
 		edits:   []edit{{"replica/files/fetch.go", "id != from.Self &&", "false &&"}},
 	},
 	{
+		name: "one-full-disk-gives-history-up", test: "testing/simulation.TestHistoryThatOneFullDiskTrimmedIsFetchedBack", odds: unseen,
+		edits: []edit{{"replica/keeper/trim.go", "holds |= partition.Elsewhere", ""}},
+	},
+	{
+		name: "a-full-active-keeps-its-role", test: "testing/simulation.TestAnActiveWithNoRoomForANamesHistoryHandsOver", odds: unseen,
+		edits: []edit{{"replica/partition/older.go", "return member, true, true", "break"}},
+	},
+	{
 		name: "names-no-donor", test: "testing/simulation.TestHistoryThatAnyCopyHoldsStaysReadable", odds: unseen,
 		edits: []edit{{"control/controller/roles.go", "d.keepDonors(all)", ""}},
 	},

@@ -1,39 +1,23 @@
 package simulation
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/testing/known"
-	"example.com/baton/internal/testing/simhost"
 )
 
 // startTwoOnOldDisks stops partition 0's set, and starts two of it on disks that have only the first of three sales.
+// Those are too recent for a floor.
 func (c *cluster) startTwoOnOldDisks() (third *server) {
-	set := c.membersOfFirst()
-	shopper := c.call(set[0]).send("SET seat ann").expect("+OK")
-	images := map[*server]simhost.Image{}
-	for _, s := range set {
-		images[s] = s.Disk().Clone()
-	}
-	shopper.send("SET seat bob").expect("+OK").send("SET seat cat").expect("+OK")
-	c.crash("fault: old disk", true, set...)
-	c.expect(c.pass(roleLimit)) // whichever is missed first may be dropped, and its disk would not count
-	old := c.membersOfFirst()[:2]
-	for _, s := range old {
-		s.Disk().Restore(images[s])
-		s.start()
-	}
-	c.expect(c.pass(roleLimit))
-	return set[slices.IndexFunc(set, func(s *server) bool { return !slices.Contains(old, s) })]
+	return c.stopFirstSet(c.sellPastImages())
 }
 
 var setAmongSeven = admin.Init{Nodes: 7, Partitions: 1, Copies: 3, MinCopies: 2}
 
 // journal/bugs/limit-two-old-disks.md
-func TestKnownIssueTwoOldDisksLoseAWriteWithoutAWord(t *testing.T) {
+func TestKnownIssueTwoDisksFromAMomentAgoPassForCurrentOnes(t *testing.T) {
 	playDisaster(t, setAmongSeven, func(c *cluster) {
 		c.startTwoOnOldDisks()
 		seat := c.call(c.membersOfFirst()[0]).send("GET seat").next().String()

@@ -219,6 +219,12 @@ func (c *cluster) spoil(s *server, old bool) {
 		c.crash("fault: empty disk", true, s)
 		s.Disk().Wipe()
 	}
+	c.forgetDisk(s)
+}
+
+// forgetDisk notes that a server no longer has what was saved before the disaster.
+func (c *cluster) forgetDisk(s *server) {
+	maps.DeleteFunc(c.holdings, func(h holding, _ heldLog) bool { return h.server == s })
 	for p := range c.treasure {
 		c.treasure[p].keepers = slices.DeleteFunc(c.treasure[p].keepers, func(keeper *server) bool { return keeper == s })
 	}

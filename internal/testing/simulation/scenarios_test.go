@@ -297,7 +297,7 @@ func TestScenarios(t *testing.T) {
 // TestARunCanFail breaks the promises' limits on purpose, and expects each kind of check to notice.
 func TestARunCanFail(t *testing.T) {
 	for want, plot := range map[string]func(*cluster) error{
-		"P1": func(c *cluster) error { // every copy goes back in time
+		"P1": func(c *cluster) error { // every copy goes back in time, and the floors too
 			var images []simhost.Image
 			for _, s := range c.inService() {
 				images = append(images, s.Disk().Clone())
@@ -305,9 +305,8 @@ func TestARunCanFail(t *testing.T) {
 			c.startLoad()
 			err := c.pass(2 * time.Second)
 			for i, s := range c.inService() {
-				raft := s.Disk().Clone()
 				s.end(true)
-				s.Disk().Restore(images[i].With("raft", raft))
+				s.Disk().Restore(images[i])
 			}
 			c.heal()
 			return errors.Join(err, c.settle())

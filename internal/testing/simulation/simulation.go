@@ -5,7 +5,7 @@
 // and their clients. Votes runs only the Raft group, which makes it cheap enough to search restarts during elections densely.
 // Membership does the same for bad disks during changes of voters. Recovery takes the maps of too many voters, and
 // has an operator force votes and partitions. Leases cuts off actives that hold leases, under busy clients.
-// Refills stalls disks while spares are filled. Pipelines keeps gateways' links busy with plain commands.
+// Refills stalls disks while spares are filled. Floors starts two nodes of a set on old disks, under a live controller. Pipelines keeps gateways' links busy with plain commands.
 //
 // A seed replays exactly in the same kind of build. Only builds that check locks preempt
 // threads between blocking calls, so search with -tags invariants.
@@ -42,6 +42,7 @@ const (
 	Leases       Family = "leases"
 	Refills      Family = "refills"
 	Recovery     Family = "recovery"
+	Floors       Family = "floors"
 	Votes        Family = "votes"
 	Membership   Family = "membership"
 )
@@ -88,12 +89,14 @@ func Run(family Family, seed uint64, trace io.Writer) Result {
 		err = runCluster(r, newShape(r).forRefills(r), (*cluster).weatherStorm)
 	case Recovery:
 		err = runCluster(r, newShape(r).withLevel(seed).forRecovery(r), (*cluster).surviveDisasters)
+	case Floors:
+		err = runCluster(r, newShape(r).forFloors(r), (*cluster).surviveOldDisks)
 	case Votes:
 		err = runVotes(r)
 	case Membership:
 		err = runMembership(r)
 	default:
-		return Result{Err: fmt.Errorf("there is no family %q: choose %s, %s, %s, %s, %s, %s, %s, %s, %s, %s, %s, %s or %s", family, Cluster, Gateway, Pipelines, Transactions, Queues, Sweeps, Messages, Databases, Leases, Refills, Recovery, Votes, Membership)}
+		return Result{Err: fmt.Errorf("there is no family %q: choose %s, %s, %s, %s, %s, %s, %s, %s, %s, %s, %s, %s, %s or %s", family, Cluster, Gateway, Pipelines, Transactions, Queues, Sweeps, Messages, Databases, Leases, Refills, Recovery, Floors, Votes, Membership)}
 	}
 	r.counts["simulated seconds"] = int(r.world.Now().Seconds())
 	r.counts["events"] = int(r.world.Events())

@@ -57,6 +57,7 @@ func TestSample(t *testing.T) {
 			"lines of maps", "operation: forced vote", "epochs: forced-recovery", "fault: old disk", "fault: empty disk", "fault: Raft file lost", "returns of missing nodes",
 			"fault: a set is cut off", "orphans found",
 		}},
+		{Floors, 8, []string{"fault: two old disks", "old disks held back", "epochs: recovery"}},
 		{Votes, 100, []string{"elections", "votes regained", "changes of voters", "bad disks made good"}},
 		{Membership, 200, []string{"changes of voters", "fault: cut off at a change of voters", "bad disks made good"}},
 	} {

@@ -1,0 +1,195 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/testing/simhost"
+)
+
+// stopFirstSet stops partition 0's set, and starts two of it on their images. It returns the third node.
+func (c *cluster) stopFirstSet(images map[*server]simhost.Image) (third *server) {
+	set := c.membersOfFirst()
+	c.crash("fault: old disk", true, set...)
+	c.expect(c.pass(roleLimit)) // whichever is missed first may be dropped, and its disk would not count
+	old := c.membersOfFirst()[:2]
+	for _, s := range old {
+		s.Disk().Restore(images[s])
+		s.start()
+	}
+	c.expect(c.pass(roleLimit))
+	return set[slices.IndexFunc(set, func(s *server) bool { return !slices.Contains(old, s) })]
+}
+
+// sellPastImages copies the disks of partition 0's set after the first of three sales.
+func (c *cluster) sellPastImages() map[*server]simhost.Image {
+	shopper := c.call(c.active()).send("SET seat ann").expect("+OK")
+	images := map[*server]simhost.Image{}
+	for _, s := range c.membersOfFirst() {
+		images[s] = s.Disk().Clone()
+	}
+	shopper.send("SET seat bob").expect("+OK").send("SET seat cat").expect("+OK")
+	return images
+}
+
+func (c *cluster) expectFirstToWait() {
+	if e := c.latest.Entries[0]; slices.ContainsFunc(e.Set, c.latest.Live) {
+		c.violate("partition 0 has restarted: %s", describeEntry(c.latest, e))
+	}
+}
+
+func TestTwoOldDisksWaitForTheThird(t *testing.T) {
+	for name, meanwhile := range map[string]func(*cluster){
+		"under the same controller": func(*cluster) {},
+		"after a power cut of all": func(c *cluster) {
+			c.crash("fault: power cut", true, c.inService()...)
+			for _, s := range c.inService() {
+				s.start()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playDisaster(t, setAmongSeven, func(c *cluster) {
+				images := c.sellPastImages()
+				c.expect(c.pass(floorTime))
+				set := c.membersOfFirst()
+				c.crash("fault: old disk", true, set...)
+				for _, s := range set[:2] {
+					s.Disk().Restore(images[s])
+				}
+				set[2].Disk().Latency += time.Hour // it never gets as far as a report
+				meanwhile(c)
+				set[0].start()
+				set[1].start()
+				c.expect(c.pass(3 * roleLimit))
+				c.expectFirstToWait()
+
+				set[2].end(true)
+				set[2].Disk().Latency -= time.Hour
+				set[2].start()
+				c.expect(c.pass(roleLimit))
+				c.recoverUntil(c.rescued) // which is needed only if the third had left the set
+				c.call(c.active()).send("GETDEL seat").expect(`$"cat"`)
+			})
+		})
+	}
+}
+
+// Such a voter may take its map from an upstream, in place of the entries that it has missed.
+func TestAVoterWithAnOldDiskLearnsTheFloors(t *testing.T) {
+	playDisaster(t, setAmongSeven, func(c *cluster) {
+		images := c.sellPastImages()
+		c.expect(c.pass(floorTime))
+		c.stopFirstSet(images)
+		old := slices.DeleteFunc(c.membersOfFirst(), func(s *server) bool { return s.Process() == nil })
+		for tries := 0; !slices.Contains(old, c.controller()); tries++ {
+			if tries == 30 {
+				c.expect(errors.New("neither old disk has become the controller's"))
+				return
+			}
+			former := c.controller()
+			former.Process().Pause()
+			c.expect(c.await("an election", roleLimit, func() bool { return c.controller() != former }))
+			former.Process().Resume()
+			c.expect(c.pass(time.Second))
+		}
+		c.expect(c.pass(roleLimit))
+		c.expectFirstToWait()
+		for _, s := range c.inService() {
+			s.start()
+		}
+		c.expect(c.pass(roleLimit))
+		c.recoverUntil(c.rescued)
+	})
+}
+
+func TestAForcedRecoveryFromOldDisksEndsTheFloor(t *testing.T) {
+	playDisaster(t, setAmongSeven, func(c *cluster) {
+		images := c.sellPastImages()
+		c.expect(c.pass(floorTime))
+		third := c.stopFirstSet(images)
+		c.expectFirstToWait()
+		third.endAbsence = third.ail("away")
+		c.recoverFirst()
+		c.call(c.active()).send("GET seat").expect(`$"ann"`)
+
+		forced, set := c.latest.ForcedEpoch(0), c.membersOfFirst()
+		c.crash("fault: power cut", true, set...)
+		for _, s := range set {
+			s.start()
+		}
+		c.expect(c.pass(time.Second))
+		c.expect(c.await("the set to restart by itself", roleLimit, c.rescued))
+		if c.latest.ForcedEpoch(0) != forced {
+			c.violate("the partition was forced again")
+		}
+		third.comeBack()
+		c.expect(c.awaitOrphan("the sales to be set aside", third, 0, 3))
+	})
+}
+
+func TestAForcedRecoveryRevivesNoRefusedWrite(t *testing.T) {
+	playDisaster(t, setAmongSeven, func(c *cluster) {
+		old := c.active()
+		shopper := c.call(old).send("SET seat free").expect("+OK")
+		c.eachLink(old, c.world.Cut)
+		shopper.send("SET seat sold")
+		c.expect(c.await("the write to be synced", time.Second, func() bool { m := old.copyOf(0).Marks(); return m.Seq == 2 }))
+		c.expect(c.pass(100 * ms))
+		image := old.Disk().Clone()
+		c.expect(c.await("a failover", roleLimit, func() bool { return c.active() != old }))
+		c.eachLink(old, c.world.Heal)
+		shopper.expect("-")
+		c.expect(c.settle())
+		c.expect(c.pass(floorTime))
+
+		for _, s := range c.membersOfFirst() {
+			if s.end(true); s != old {
+				s.endAbsence = s.ail("away")
+			}
+		}
+		old.Disk().Restore(image)
+		old.start()
+		c.recoverFirst()
+		c.call(c.active()).send("GETDEL seat").expect(`$"free"`)
+	})
+}
+
+// entriesSince counts the Raft entries since a map, by the index of one more. It fails if any of them made a map.
+func (c *cluster) entriesSince(m *partmap.Map) uint64 {
+	if c.latest != m {
+		c.violate("the map went from %d to %d", m.Index, c.latest.Index)
+	}
+	spare := c.inService()[slices.IndexFunc(c.inService(), func(s *server) bool { return !m.Entries[0].Holds(s.id) && !m.Node(s.id).Drained })]
+	spare.ask(admin.Request{Op: admin.OpDrain, Node: spare.Name()}, func(_ any, err error) { c.expect(err) })
+	c.expect(c.await("the drain", roleLimit, func() bool { return c.latest != m }))
+	return c.next[m.Index] - m.Index - 1
+}
+
+func TestFloorsCostAnIdleClusterNothingAndABusyOneNoMaps(t *testing.T) {
+	play(t, setAmongSeven, func(c *cluster) {
+		c.expect(c.settle())
+		c.expect(c.pass(floorTime))
+		c.entriesSince(c.latest)
+		m := c.latest
+		c.expect(c.pass(10 * time.Second))
+		if entries := c.entriesSince(m); entries != 0 {
+			c.violate("an idle cluster logged %d entries", entries)
+		}
+
+		m = c.latest
+		shopper := c.call(c.active())
+		for range 100 {
+			shopper.send("INCR sold").expect(":")
+			c.expect(c.pass(100 * ms))
+		}
+		if entries := c.entriesSince(m); entries < 5 || entries > 13 {
+			c.violate("10 s of writes took %d entries", entries)
+		}
+		shopper.send("DEL sold").expect(":1")
+	})
+}
