@@ -30,7 +30,7 @@ import (
 	"example.com/baton/changes"
 	"example.com/baton/client"
 	"example.com/baton/internal/front/auth"
-	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/gateway/base"
 	"example.com/baton/internal/front/resp"
 )
 
@@ -130,7 +130,7 @@ type connection struct {
 }
 
 // NewConsumer is for gateway.Config.
-func (s *Service) NewConsumer() gateway.Consumer {
+func (s *Service) NewConsumer() base.Consumer {
 	c := &connection{Service: s}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.waits, c.interrupt = context.WithCancel(c.ctx)
@@ -163,7 +163,7 @@ func (c *connection) HangUp() {
 	time.AfterFunc(grace, func() { c.dismiss(func(m *member) bool { return m.usedBy == c }) })
 }
 
-func (c *connection) Consume(call gateway.ConsumeCall, out *resp.Writer) {
+func (c *connection) Consume(call base.ConsumeCall, out *resp.Writer) {
 	r, err := parse(call.Args)
 	if err != nil {
 		out.Error(err.Error())
@@ -219,12 +219,12 @@ func (a access) allows(member access) bool {
 	return a.cluster == member.cluster && a.tls == member.tls && a.grant.Covers(member.grant)
 }
 
-func (s *Service) accessOf(call gateway.ConsumeCall) access {
+func (s *Service) accessOf(call base.ConsumeCall) access {
 	return access{call.Cluster, s.nodeTLS(), call.Grant}
 }
 
 // find returns the member that a cursor names and the number of its batch, or nil and 0.
-func (c *connection) find(r *request, call gateway.ConsumeCall) (*member, uint64) {
+func (c *connection) find(r *request, call base.ConsumeCall) (*member, uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	m := c.members[r.member]
@@ -235,7 +235,7 @@ func (c *connection) find(r *request, call gateway.ConsumeCall) (*member, uint64
 	return m, r.number
 }
 
-func (c *connection) join(r *request, call gateway.ConsumeCall) (*member, error) {
+func (c *connection) join(r *request, call base.ConsumeCall) (*member, error) {
 	// A member that its client has abandoned would hold its partitions until it stalled. But readers may
 	// share a connection, so one that only comes back dismisses nobody, or they would do that to each other for ever.
 	c.dismiss(func(m *member) bool { return m.usedBy == c && m.name == r.config.Name && r.member == "" })

@@ -12,7 +12,7 @@ import (
 
 	"example.com/baton/client"
 	"example.com/baton/internal/front/auth"
-	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/gateway/base"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/testing/changestest"
 )
@@ -23,7 +23,7 @@ type reader struct {
 	t        *testing.T
 	cluster  *changestest.Cluster
 	service  *Service
-	conn     gateway.Consumer
+	conn     base.Consumer
 	user     string
 	password string
 	grant    auth.Grant
@@ -63,7 +63,7 @@ func (r *reader) call(words string) (cursor, lines string, refused error) {
 		r.mostHeld, out.Buf = max(r.mostHeld, len(out.Buf)), nil
 		return true
 	}
-	r.conn.Consume(gateway.ConsumeCall{Args: bytes.Fields([]byte("CHANGES.CONSUME " + words)), User: r.user, Password: r.password, Grant: r.grant, Nodes: r.cluster.Addrs(), Flush: flush}, &out)
+	r.conn.Consume(base.ConsumeCall{Args: bytes.Fields([]byte("CHANGES.CONSUME " + words)), User: r.user, Password: r.password, Grant: r.grant, Nodes: r.cluster.Addrs(), Flush: flush}, &out)
 	flush()
 	in := client.NewReader(&sent, "gateway")
 	if refused := in.Refusal(); refused != nil {

@@ -12,7 +12,7 @@ import (
 	"example.com/baton/changes"
 	"example.com/baton/client"
 	"example.com/baton/internal/front/command"
-	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/gateway/base"
 )
 
 const (
@@ -36,7 +36,7 @@ func (r *request) stallsAt() time.Time {
 }
 
 // beyond returns the refusal of a request that passes its user's limits, or "". The nodes may grant the user more.
-func (r *request) beyond(call gateway.ConsumeCall) string {
+func (r *request) beyond(call base.ConsumeCall) string {
 	databases := r.config.Databases
 	if len(databases) == 0 {
 		databases = []int{0}

@@ -12,6 +12,7 @@ import (
 
 	"example.com/baton/changes"
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/gateway/moving"
 	"example.com/baton/internal/platform/system"
 )
 
@@ -22,7 +23,7 @@ const releaseTime = time.Second
 type Predecessor struct {
 	wire     wire
 	scripts  []*message
-	briefing *gateway.Briefing
+	briefing *moving.Briefing
 
 	releases sync.Map // of channels for the answers, by member
 
@@ -192,7 +193,7 @@ func unlessEnded(err error) error {
 }
 
 // take leaves the connection alone unless the predecessor is sure to hear that it is taken.
-func take(g *gateway.Gateway, w *wire, m *gateway.Moved, socket system.Descriptor) {
+func take(g *gateway.Gateway, w *wire, m *moving.Moved, socket system.Descriptor) {
 	if err := w.say(&message{Taken: true}); err != nil {
 		socket.Close()
 		return
@@ -200,7 +201,7 @@ func take(g *gateway.Gateway, w *wire, m *gateway.Moved, socket system.Descripto
 	adopt(g, m, socket)
 }
 
-func adopt(g *gateway.Gateway, m *gateway.Moved, socket system.Descriptor) {
+func adopt(g *gateway.Gateway, m *moving.Moved, socket system.Descriptor) {
 	conn, err := socket.Conn() // which fails if the client has gone meanwhile
 	if socket.Close(); err == nil {
 		g.Adopt(conn, m)

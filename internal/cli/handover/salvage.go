@@ -11,6 +11,7 @@ import (
 
 	"example.com/baton/client"
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/gateway/moving"
 	"example.com/baton/internal/front/script"
 	"example.com/baton/internal/platform/system"
 )
@@ -24,7 +25,7 @@ type Nodes struct {
 // orphan is a connection of a gateway that has crashed.
 type orphan struct {
 	socket system.Descriptor
-	moved  *gateway.Moved
+	moved  *moving.Moved
 }
 
 // Salvage gives g the connections of a predecessor that has crashed, if there was one. It closes those whose trails are
@@ -55,7 +56,7 @@ func (k *Keeper) Salvage(ctx context.Context, g *gateway.Gateway, nodes Nodes) (
 		if notSlot != nil || gone != nil {
 			continue
 		}
-		m := &gateway.Moved{Remains: trails.Remains(slot, read, written)}
+		m := &moving.Moved{Remains: trails.Remains(slot, read, written)}
 		if m.Remains == nil {
 			continue
 		}
@@ -65,7 +66,7 @@ func (k *Keeper) Salvage(ctx context.Context, g *gateway.Gateway, nodes Nodes) (
 		m.Input, m.Owed, lastID = m.Remains.Input, true, max(lastID, m.Client.ID)
 		orphans = append(orphans, orphan{held.socket, m})
 	}
-	err = g.Prepare(&gateway.Briefing{LastID: lastID})
+	err = g.Prepare(&moving.Briefing{LastID: lastID})
 	known := k.Briefing().Nodes // the seeds may all have been retired
 	nodes.Addrs = slices.Concat(nodes.Addrs, known[:min(len(known), 8)])
 	settle(ctx, seriesOf(orphans), nodes)

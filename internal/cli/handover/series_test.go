@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"example.com/baton/client"
-	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/gateway/moving"
 	"example.com/baton/internal/front/trail"
 )
 
@@ -65,7 +65,7 @@ func TestNoWriteOfADeadGatewayRunsBehindOneThatIsToRunAfresh(t *testing.T) {
 	for i := range uint64(writes) {
 		r.Unanswered[i] = trail.Number{ID: 7, Number: i + 1, Floor: 1}
 	}
-	settle(t.Context(), seriesOf([]orphan{{moved: &gateway.Moved{Remains: r}}}), Nodes{Addrs: []string{l.Addr().String()}})
+	settle(t.Context(), seriesOf([]orphan{{moved: &moving.Moved{Remains: r}}}), Nodes{Addrs: []string{l.Addr().String()}})
 	if len(r.Unanswered) > 0 {
 		t.Fatalf("%d writes are in doubt", len(r.Unanswered))
 	}
@@ -83,7 +83,7 @@ func TestNoWriteOfADeadGatewayRunsBehindOneThatIsToRunAfresh(t *testing.T) {
 func TestANullTryOfABlockingPopIsNotItsReply(t *testing.T) {
 	for try, want := range map[bool]string{true: "", false: "*-1\r\n"} {
 		r := &trail.Remains{Replies: map[uint64][]byte{}, Unanswered: map[uint64]trail.Number{0: {ID: 7, Number: 1, Floor: 1, Try: try}}}
-		s := seriesOf([]orphan{{moved: &gateway.Moved{Remains: r}}})[0]
+		s := seriesOf([]orphan{{moved: &moving.Moved{Remains: r}}})[0]
 		s.take(1, answer{"done", "*-1\r\n"})
 		if s.conclude(); string(r.Replies[0]) != want || len(r.Unanswered) > 0 {
 			t.Errorf("as a try %v, it has the reply %q, and %d are unanswered", try, r.Replies[0], len(r.Unanswered))

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/gateway/moving"
 	"example.com/baton/internal/front/trail"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/system"
@@ -53,7 +53,7 @@ func (p *Ports) drop(name Role) {
 	}
 }
 
-// Keeper is a gateway's end of its Store. It implements gateway.Keeper.
+// Keeper is a gateway's end of its Store. It implements moving.Keeper.
 type Keeper struct {
 	*trail.Memory
 	wire wire
@@ -93,17 +93,17 @@ func NewKeeper(conn *net.UnixConn, connections int, ports *Ports) (*Keeper, erro
 	return k, k.wire.send(&message{Port: &port{trailsName, k.briefing}}, file)
 }
 
-// Briefing implements gateway.Keeper.
-func (k *Keeper) Briefing() *gateway.Briefing {
+// Briefing implements moving.Keeper.
+func (k *Keeper) Briefing() *moving.Briefing {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	b := new(gateway.Briefing)
+	b := new(moving.Briefing)
 	_ = json.Unmarshal([]byte(k.briefing), b) // there may be none
 	return b
 }
 
-// KeepBriefing implements gateway.Keeper.
-func (k *Keeper) KeepBriefing(b *gateway.Briefing) {
+// KeepBriefing implements moving.Keeper.
+func (k *Keeper) KeepBriefing(b *moving.Briefing) {
 	text, _ := json.Marshal(b) // it has only plain fields
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -143,7 +143,7 @@ func (k *Keeper) DropPorts() {
 	}
 }
 
-// Keep implements gateway.Keeper.
+// Keep implements moving.Keeper.
 func (k *Keeper) Keep(s host.Socket) *trail.Trail {
 	if !system.Detachable(s) {
 		return nil
@@ -161,7 +161,7 @@ func (k *Keeper) Keep(s host.Socket) *trail.Trail {
 	return t
 }
 
-// Drop implements gateway.Keeper.
+// Drop implements moving.Keeper.
 func (k *Keeper) Drop(t *trail.Trail) {
 	_ = k.wire.say(&message{Released: strconv.Itoa(t.Slot)})
 	t.Free()

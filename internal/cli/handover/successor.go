@@ -12,6 +12,7 @@ import (
 
 	"example.com/baton/changes"
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/gateway/moving"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/system"
 )
@@ -30,7 +31,7 @@ type Consumers interface {
 	Release(user, member string, batch uint64, answer func(changes.Seat))
 }
 
-// Successor is the process that takes over from this one. It implements gateway.Successor.
+// Successor is the process that takes over from this one. It implements moving.Successor.
 type Successor struct {
 	Pid int
 
@@ -53,7 +54,7 @@ type Successor struct {
 
 type parcel struct {
 	socket system.Descriptor
-	moved  *gateway.Moved
+	moved  *moving.Moved
 }
 
 // Brief answers a process that has dialled the port for Successors, and returns once that is ready. Nothing has changed
@@ -155,16 +156,16 @@ func (s *Successor) Done() (taken int, done bool) {
 	return s.taken, len(s.transit) == 0 && s.gateway.Vacant()
 }
 
-// Takes implements gateway.Successor.
+// Takes implements moving.Successor.
 func (s *Successor) Takes(socket host.Socket) bool {
 	return s.plaintext && system.Detachable(socket) && !s.lost.Load()
 }
 
-// ShowsTickets implements gateway.Successor.
+// ShowsTickets implements moving.Successor.
 func (s *Successor) ShowsTickets() bool { return s.tickets }
 
-// Take implements gateway.Successor.
-func (s *Successor) Take(socket host.Socket, m *gateway.Moved) {
+// Take implements moving.Successor.
+func (s *Successor) Take(socket host.Socket, m *moving.Moved) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.transit = append(s.transit, parcel{system.Detach(socket), m})

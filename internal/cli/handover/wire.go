@@ -28,7 +28,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/baton/changes"
-	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/gateway/moving"
 	"example.com/baton/internal/front/script"
 	"example.com/baton/internal/platform/system"
 )
@@ -50,17 +50,17 @@ type message struct {
 	Version int    `cbor:",omitempty"` // the latest that both speak
 	Refusal string `cbor:",omitempty"`
 
-	Port     *port             `cbor:",omitempty"`
-	Script   []byte            `cbor:",omitempty"`
-	Owner    script.Owner      `cbor:",omitempty"`                   // of the Script, beside which it is set
-	Evaled   bool              `cbor:",omitempty" json:",omitempty"` // the Script is not Lasting
-	Briefing *gateway.Briefing `cbor:",omitempty"`
-	Ready    *ready            `cbor:",omitempty"`
+	Port     *port            `cbor:",omitempty"`
+	Script   []byte           `cbor:",omitempty"`
+	Owner    script.Owner     `cbor:",omitempty"`                   // of the Script, beside which it is set
+	Evaled   bool             `cbor:",omitempty" json:",omitempty"` // the Script is not Lasting
+	Briefing *moving.Briefing `cbor:",omitempty"`
+	Ready    *ready           `cbor:",omitempty"`
 
-	Connection *gateway.Moved `cbor:",omitempty"`
-	Taken      bool           `cbor:",omitempty"` // of the oldest connection that was not
-	Retired    bool           `cbor:",omitempty"`
-	Elder      bool           `cbor:",omitempty"` // the socket is to an earlier gateway, which still has connections
+	Connection *moving.Moved `cbor:",omitempty"`
+	Taken      bool          `cbor:",omitempty"` // of the oldest connection that was not
+	Retired    bool          `cbor:",omitempty"`
+	Elder      bool          `cbor:",omitempty"` // the socket is to an earlier gateway, which still has connections
 
 	Release  *release `cbor:",omitempty"`
 	Vacated  *vacated `cbor:",omitempty"`
@@ -76,7 +76,7 @@ type port struct {
 
 type ready struct {
 	Plaintext bool // it takes connections that have no TLS
-	Tickets   bool `json:",omitempty"` // see gateway.Successor
+	Tickets   bool `json:",omitempty"` // see moving.Successor
 }
 
 // release is the arguments of Consumers.Release.

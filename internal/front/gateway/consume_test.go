@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/gateway/base"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
 )
@@ -19,7 +20,7 @@ func (waitingConsumer) Interrupt() {}
 
 func (c waitingConsumer) HangUp() { c.hungUp.Notify() }
 
-func (c waitingConsumer) Consume(_ gateway.ConsumeCall, out *resp.Writer) {
+func (c waitingConsumer) Consume(_ base.ConsumeCall, out *resp.Writer) {
 	c.hungUp.Wait(time.Minute)
 	c.host.Sleep(5 * ms)
 	out.OK()
@@ -27,7 +28,7 @@ func (c waitingConsumer) Consume(_ gateway.ConsumeCall, out *resp.Writer) {
 
 func TestDrainingAnswersAWaitingConsumer(t *testing.T) {
 	var w *world
-	w = newWorld(t, gateway.Config{NewConsumer: func() gateway.Consumer {
+	w = newWorld(t, gateway.Config{NewConsumer: func() base.Consumer {
 		return waitingConsumer{w.front.Process(), w.front.Process().NewSignal()}
 	}})
 	c := w.dial().send("CHANGES.CONSUME n 0 BLOCK 60000")
@@ -43,7 +44,7 @@ func (c interruptedConsumer) Interrupt() { c.HangUp() }
 
 func TestARestoreEndsAConsumersWait(t *testing.T) {
 	var w *world
-	w = newWorld(t, gateway.Config{NewConsumer: func() gateway.Consumer {
+	w = newWorld(t, gateway.Config{NewConsumer: func() base.Consumer {
 		return interruptedConsumer{waitingConsumer{w.front.Process(), w.front.Process().NewSignal()}}
 	}})
 	saved, c := w.backUp(), w.dial().send("CHANGES.CONSUME n 0 BLOCK 60000")

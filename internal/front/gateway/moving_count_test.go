@@ -6,10 +6,11 @@ import (
 	"time"
 
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/gateway/moving"
 )
 
 // giveAway returns what goes with the gateway's only connection.
-func (w *world) giveAway() *gateway.Moved {
+func (w *world) giveAway() *moving.Moved {
 	successor := new(taker)
 	w.SetSuccessor(successor)
 	for range w.Invitations() {

@@ -5,17 +5,18 @@ import (
 	"time"
 
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/gateway/moving"
 	"example.com/baton/internal/platform/host"
 )
 
 // taker is a successor that only notes what it is given.
-type taker struct{ taken []*gateway.Moved }
+type taker struct{ taken []*moving.Moved }
 
 func (*taker) Takes(host.Socket) bool { return true }
 
 func (*taker) ShowsTickets() bool { return true }
 
-func (s *taker) Take(_ host.Socket, m *gateway.Moved) { s.taken = append(s.taken, m) }
+func (s *taker) Take(_ host.Socket, m *moving.Moved) { s.taken = append(s.taken, m) }
 
 func TestAConnectionDoesNotMoveWhileItsWriteMayStillLand(t *testing.T) {
 	w, successor := newWorld(t, gateway.Config{}), new(taker)
@@ -43,7 +44,7 @@ func TestAConnectionDoesNotMoveWhileItsWriteMayStillLand(t *testing.T) {
 
 // prepared starts another gateway, and returns what it says to this one's briefing.
 func (w *world) prepared(config gateway.Config) (err error) {
-	var b *gateway.Briefing
+	var b *moving.Briefing
 	w.front.Process().Go(func() { b = w.Briefing() })
 	w.await(func() bool { return b != nil })
 	p, done := w.NewMachine("next").Boot(), false

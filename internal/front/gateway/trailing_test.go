@@ -7,6 +7,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/gateway/moving"
 	"example.com/baton/internal/front/trail"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/testing/simhost"
@@ -33,9 +34,9 @@ func (k *keeper) Keep(s host.Socket) *trail.Trail {
 
 func (*keeper) Drop(*trail.Trail) {}
 
-func (*keeper) Briefing() *gateway.Briefing { return new(gateway.Briefing) }
+func (*keeper) Briefing() *moving.Briefing { return new(moving.Briefing) }
 
-func (*keeper) KeepBriefing(*gateway.Briefing) {}
+func (*keeper) KeepBriefing(*moving.Briefing) {}
 
 func (k *keeper) Read(p []byte) (n int, more bool, err error) {
 	n, more, err = k.Socket.Read(p)
@@ -63,7 +64,7 @@ func (c *conn) crash() *conn {
 	if remains == nil {
 		w.t.Fatal("the connection cannot be kept")
 	}
-	m := &gateway.Moved{Remains: remains}
+	m := &moving.Moved{Remains: remains}
 	must(0, cbor.Unmarshal(remains.State, m))
 	next := newKeeper()
 	next.read, next.written, m.Input, config.Keeper = k.read, k.written, remains.Input, next
@@ -71,7 +72,7 @@ func (c *conn) crash() *conn {
 }
 
 // goesOnAt has a gateway adopt the connection. A simulated socket cannot change hands, so it gets another.
-func (c *conn) goesOnAt(g *gateway.Gateway, on *simhost.Machine, m *gateway.Moved) *conn {
+func (c *conn) goesOnAt(g *gateway.Gateway, on *simhost.Machine, m *moving.Moved) *conn {
 	addr := on.Name() + ":1"
 	l := must(on.Process().Listen(addr))
 	on.Process().Go(func() { g.Adopt(must(l.Accept()), m) })

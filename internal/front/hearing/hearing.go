@@ -8,7 +8,8 @@ import (
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/conn"
 	"example.com/baton/internal/front/exec"
-	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/gateway/forwarder"
+	"example.com/baton/internal/front/gateway/topics"
 	"example.com/baton/internal/front/hub"
 	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/replica/partition"
@@ -17,7 +18,7 @@ import (
 // Conn is what an ear needs of its connection.
 type Conn interface {
 	// Courier returns the node's, or else parks or refuses the command.
-	Courier() (c *gateway.Courier, done bool)
+	Courier() (c *forwarder.Courier, done bool)
 	// Revoked reports that its password has been removed.
 	Revoked() bool
 	Advance(conn.Stage)
@@ -75,7 +76,7 @@ func (s *Ear) Take(out *[]byte, unsent int, mayHold func(bytes int) bool) pubsub
 // pushes is that of a connection which has subscribed, or that listens.
 type pushes struct {
 	box        *pubsub.Mailbox
-	subscriber *gateway.Subscriber
+	subscriber *forwarder.Subscriber
 	listener   *hub.Listener
 	awaited    bool // the answer to a command
 }
@@ -91,7 +92,7 @@ func (s *Ear) subscribe(args [][]byte) bool {
 		return false
 	}
 	spec, _ := command.Lookup(args)
-	if s.x.Env.Keeper() == nil && gateway.Subscribes(spec) { // an error would leave some clients deaf (gateway/subscriber.go)
+	if s.x.Env.Keeper() == nil && topics.Subscribes(spec) { // an error would leave some clients deaf (gateway/topics/subscriber.go)
 		waits := s.x.Park(s.x.Request.Now.Add(10*time.Millisecond), partition.ParkTime)
 		if !waits {
 			s.conn.Advance(conn.Closing)
@@ -111,7 +112,7 @@ func (s *Ear) subscribe(args [][]byte) bool {
 		s.x.Out.Error("ERR a connection that listens cannot subscribe")
 		return true
 	}
-	p.subscriber.Ask(gateway.ChangeOf(spec, args, s.x.Client))
+	p.subscriber.Ask(topics.ChangeOf(spec, args, s.x.Client))
 	p.awaited = true
 	s.x.ContinueWith(func() bool { return !p.awaited })
 	return true

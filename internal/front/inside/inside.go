@@ -5,6 +5,7 @@ import (
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/gateway/forwarder"
 	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/replica/partition"
@@ -16,8 +17,8 @@ type Gateways struct {
 	addr      string
 	users     func() auth.Users
 	workers   int
-	courier   seat[*gateway.Courier]
-	forwarder seat[*gateway.Forwarder]
+	courier   seat[*forwarder.Courier]
+	forwarder seat[*forwarder.Forwarder]
 	mailer    mailer
 	replies   recent[letterName, homeReply]
 }
@@ -30,17 +31,17 @@ func New(env *exec.Env, addr string, users func() auth.Users, workers []*loop.Lo
 }
 
 // Courier starts it if need be.
-func (g *Gateways) Courier() (*gateway.Courier, error) {
-	return g.courier.get(func() (*gateway.Courier, error) {
-		return gateway.StartCourier(peerDialler{g.env.Host, g.env, g.dialAnyWay}, g.addr, partition.Deadline)
+func (g *Gateways) Courier() (*forwarder.Courier, error) {
+	return g.courier.get(func() (*forwarder.Courier, error) {
+		return forwarder.StartCourier(peerDialler{g.env.Host, g.env, g.dialAnyWay}, g.addr, partition.Deadline)
 	})
 }
 
 // Forwarder starts it if need be.
-func (g *Gateways) Forwarder() (*gateway.Forwarder, error) {
-	return g.forwarder.get(func() (*gateway.Forwarder, error) {
+func (g *Gateways) Forwarder() (*forwarder.Forwarder, error) {
+	return g.forwarder.get(func() (*forwarder.Forwarder, error) {
 		const workersEach = 4 // of the node's, for each of its own
-		return gateway.StartForwarder(peerDialler{g.env.Host, g.env, g.env.DialPeer}, gateway.Config{
+		return forwarder.StartForwarder(peerDialler{g.env.Host, g.env, g.env.DialPeer}, gateway.Config{
 			Nodes: []string{g.addr}, Users: g.users, Workers: g.workers / workersEach,
 			Timeout: partition.ParkTime, BufferBytes: g.env.Allowance.Bytes() / 2,
 		}, g.env.Commands.Scripts())

@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/gateway/forwarder"
 	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/replica/partition"
@@ -17,7 +17,7 @@ type mailer struct {
 	gateways *Gateways
 	task     *loop.Task
 	offers   *partition.Ready[*partition.Copy]
-	courier  atomic.Pointer[gateway.Courier] // nil until there has been mail
+	courier  atomic.Pointer[forwarder.Courier] // nil until there has been mail
 	counts   recent[parcelName, pubsub.Counts]
 }
 

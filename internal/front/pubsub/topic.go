@@ -8,10 +8,10 @@
 //	publisher ─► post ─► home's log ─► hub ─► listener ─► mailbox ─► subscriber
 //	          (gateway)           (node)     (gateway)
 //
-// A post (gateway/post.go) sends messages home as numbered writes, so each is logged once. Those of a transaction or
+// A post (gateway/queue/post.go) sends messages home as numbered writes, so each is logged once. Those of a transaction or
 // script are first logged in its own record, and its partition's node posts them (partition/mail.go). A node's hub (package hub) reads each
-// log once for all who listen. A listener (gateway/listener.go) asks the hubs for its subscribers' topics, and keeps its
-// place in each log. A node serves its own clients with a gateway inside it that has no port (gateway/courier.go).
+// log once for all who listen. A listener (gateway/topics/listener.go) asks the hubs for its subscribers' topics, and keeps its
+// place in each log. A node serves its own clients with a gateway inside it that has no port (gateway/forwarder/courier.go).
 package pubsub
 
 import (

@@ -8,7 +8,7 @@ import (
 
 // A partition posts a job's mail as soon as the job is saved, and knows nothing of the connection's other commands. So a
 // job that may publish runs only when no earlier command could still be overtaken by its messages. The rules are a
-// gateway's (gateway/publisher.go), and one more for the commands that a client is about to send again.
+// gateway's (gateway/client/publisher.go), and one more for the commands that a client is about to send again.
 
 // awaitsOtherWays reports whether a job with keys must wait for earlier replies. Their gates then wake the task.
 func (s *session) awaitsOtherWays(j *exec.Job) bool {

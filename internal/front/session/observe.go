@@ -12,7 +12,7 @@ import (
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
-	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/gateway/report"
 	"example.com/baton/internal/front/tagged"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/rank"
@@ -53,33 +53,33 @@ const (
 // batonGateway takes a gateway's report of itself, and answers with the cluster's totals.
 // Each connection has one report at most, so they cannot pile up.
 func (s *session) batonGateway(args [][]byte) bool {
-	report := gateway.Report{Gateway: new(admin.Gateway)}
-	if len(args[2]) > maxGatewayReportBytes || json.Unmarshal(args[2], &report) != nil {
+	got := report.Report{Gateway: new(admin.Gateway)}
+	if len(args[2]) > maxGatewayReportBytes || json.Unmarshal(args[2], &got) != nil {
 		s.Out.Error("ERR that is no gateway's report")
 		return true
 	}
-	if report.Count != "" {
-		s.giveFigures(s.countKeys(report.Count))
+	if got.Count != "" {
+		s.giveFigures(s.countKeys(got.Count))
 		return true
 	}
 	from, _, _ := net.SplitHostPort(s.Client.Addr)
-	_, port, _ := net.SplitHostPort(report.Name)
-	report.Name, report.User = net.JoinHostPort(from, port), ""
+	_, port, _ := net.SplitHostPort(got.Name)
+	got.Name, got.User = net.JoinHostPort(from, port), ""
 	if l := s.Client.Labels(); l.LoggedIn {
-		report.User = l.User
+		got.User = l.User
 	}
 	totals := new(admin.Totals) // whose time says that there are none
 	if s.Client.Limits == nil {
 		totals = s.Env.Totals()
 	}
-	s.giveFigures(gateway.Figures{Totals: totals, Stopped: s.Env.Controller() == 0})
+	s.giveFigures(report.Figures{Totals: totals, Stopped: s.Env.Controller() == 0})
 	s.srv.gatewaysMu.Lock()
 	defer s.srv.gatewaysMu.Unlock()
-	s.srv.gateways[s.Client.ID], s.isGateway = gatewayReport{*report.Gateway, s.Request.Now}, true
+	s.srv.gateways[s.Client.ID], s.isGateway = gatewayReport{*got.Gateway, s.Request.Now}, true
 	return true
 }
 
-func (s *session) giveFigures(figures gateway.Figures) {
+func (s *session) giveFigures(figures report.Figures) {
 	text, _ := json.Marshal(figures) // which fails only for a number that is not finite
 	s.Out.Simple(string(text))
 }

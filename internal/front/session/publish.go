@@ -6,7 +6,7 @@ import (
 
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
-	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/gateway/queue"
 	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/platform/host"
@@ -152,7 +152,7 @@ func (s *session) settleMail(h *exec.HeldReply, now host.Instant) bool {
 		}
 		p.Settle = s.inDoubt.Add(p.Way)
 	}
-	reply := gateway.ReplyAfter(p.Reply, h.Publications, p.Outcome)
+	reply := queue.ReplyAfter(p.Reply, h.Publications, p.Outcome)
 	s.postingBytes -= p.Bytes
 	s.Out.Buf = slices.Replace(s.Out.Buf, h.Start, h.End, reply...)
 	if grown := len(reply) - (h.End - h.Start); grown != 0 {

@@ -3,12 +3,12 @@ package session
 import (
 	"time"
 
-	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/gateway/forwarder"
 	"example.com/baton/internal/platform/host"
 )
 
 // Courier returns the node's, or else parks or refuses the command.
-func (s *session) Courier() (c *gateway.Courier, done bool) {
+func (s *session) Courier() (c *forwarder.Courier, done bool) {
 	if s.Env.Keeper() == nil {
 		return nil, s.awaitServing()
 	}

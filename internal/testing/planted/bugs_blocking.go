@@ -5,7 +5,7 @@ var _ = area([]bug{
 	{
 		name: "waiters-outlive-their-node", test: "front/gateway.TestWaitersKeepTheirElementsAndOrderThroughAFault",
 		family: "gateway", symptom: "P8 prompt", odds: rare,
-		edits: []edit{prepend("front/gateway/blocking.go", "func (q *queue) dismissWaiters() {", "if true { return }")},
+		edits: []edit{prepend("front/gateway/queue/waiters.go", "func (q *Queue) dismissWaiters() {", "if true { return }")},
 	},
 	{
 		name: "push-calls-no-waiter", test: "front/gateway.TestEachBlockingPopWaitsForItsElement",
@@ -15,22 +15,22 @@ var _ = area([]bug{
 	{
 		name: "late-pop-is-called-a-timeout", test: "front/gateway.TestAPopThatOutlastsItsTimeoutStillGivesItsElement",
 		family: "gateway", symptom: wrongEffect,
-		edits: []edit{{"front/gateway/blocking.go", "!once.TookNothing(reply) {", "!once.TookNothing(reply) && (p.client.worker.now < p.until || reply[0] == '-') {"}},
+		edits: []edit{{"front/gateway/client/blocking.go", "!once.TookNothing(reply) {", "!once.TookNothing(reply) && (p.client.worker.Now < p.until || reply[0] == '-') {"}},
 	},
 	{
 		name: "pop-starts-on-a-broken-trail", test: "front/gateway.TestAPopsNumberIsOnTheTrailBeforeItRuns", odds: unseen,
-		edits: []edit{{"front/gateway/trailing_pops.go", "\t\treturn c.awaitsQuiet()\n", ""}},
+		edits: []edit{{"front/gateway/client/trailing_pops.go", "\t\treturn c.awaitsQuiet()\n", ""}},
 	},
 	{
 		name: "trail-breaks-behind-a-pop", test: "front/gateway.TestAPopsNumberIsOnTheTrailBeforeItRuns", odds: unseen,
-		edits: []edit{{"front/gateway/trailing_pops.go", "c.pops+c.elementBytes > 0", "c.elementBytes > 0"}},
+		edits: []edit{{"front/gateway/client/trailing_pops.go", "c.pops+c.elementBytes > 0", "c.elementBytes > 0"}},
 	},
 	{
 		name: "blocked-read-restarts-from-the-end", test: "front/gateway.TestABlockedStreamReadMissesNoEntryAtACrash", odds: unseen,
-		edits: []edit{{"front/gateway/trailing_pops.go", "c.trailing.trail; p.unresolved {", "c.trailing.trail; false {"}},
+		edits: []edit{{"front/gateway/client/trailing_pops.go", "c.trailing.trail; p.unresolved {", "c.trailing.trail; false {"}},
 	},
 	{
 		name: "refusals-end-inside-a-transaction", test: "front/gateway.TestRefusalsLastToTheEndOfATransaction", odds: unseen,
-		edits: []edit{{"front/gateway/cutoff.go", " && !c.multi.Open()", ""}},
+		edits: []edit{{"front/gateway/client/cutoff.go", " && !c.multi.Open()", ""}},
 	},
 })

@@ -5,26 +5,26 @@ var _ = area([]bug{
 	{
 		name: "command-passes-a-crossing", test: "front/gateway.TestCrossingsKeepTheirPlaceInAPipelineThroughAFault",
 		family: "transactions", symptom: "P6 pipeline",
-		edits: []edit{{"front/gateway/crossing.go", "case x.account != c.account || !inTheWay(x):", "case x.account != c.account || !inTheWay(x) || !x.inDoubt:"}},
+		edits: []edit{{"front/gateway/client/crossing.go", "case x.Account != c.account || !inTheWay(x):", "case x.Account != c.account || !inTheWay(x) || !x.InDoubt:"}},
 	},
 	{
 		name: "crossing-passes-a-command", family: "transactions", symptom: "P6 pipeline",
-		edits: []edit{{"front/gateway/crossing.go", "r.queue != nil && s.has(r.queue.partition))", "false)"}},
+		edits: []edit{{"front/gateway/client/crossing.go", "r.Queue != nil && s.Has(r.Queue.Partition))", "false)"}},
 	},
 	{
 		name: "command-passes-a-crossing-in-doubt", test: "front/gateway.TestACrossingInDoubtDoesNotLandAfterLaterCommands",
 		family: "transactions", symptom: "P8 doubt",
-		edits: []edit{{"front/gateway/crossing.go", "x.request, x.inDoubt = nil, r.writes()", "x.request = nil"}},
+		edits: []edit{{"front/gateway/queue/crossing.go", "x.Request, x.InDoubt = nil, r.Writes()", "x.Request = nil"}},
 	},
 	{
 		name: "crossing-passes-a-write-in-doubt", test: "front/gateway.TestACrossingDoesNotPassAWriteInDoubt",
 		family: "transactions", symptom: "P8 doubt", odds: rare,
-		edits: []edit{{"front/gateway/crossing.go", "if c.doubtsOn(&s) {", "if false {"}},
+		edits: []edit{{"front/gateway/client/crossing.go", "if c.doubtsOn(&s) {", "if false {"}},
 	},
 	{
 		name: "crossing-keeps-only-its-first-watch", test: "front/gateway.TestAWatchInAnyPartitionGuardsATransaction",
 		family: "transactions", symptom: "P10 serial|P6 linearizable",
-		edits: []edit{{"front/gateway/crossing.go", "range r.watches {", "range r.watches[:min(1, len(r.watches))] {"}},
+		edits: []edit{{"front/gateway/client/crossing.go", "range r.Watches {", "range r.Watches[:min(1, len(r.Watches))] {"}},
 	},
 	{
 		name: "receipt-hides-a-new-home", test: "front/gateway.TestATransactionThatIsSentAgainWhileItChoosesItsHomeGetsItsReply",

@@ -10,7 +10,7 @@ var _ = area([]bug{
 	{
 		name: "gateway-sends-scripts-to-database-0", test: "front/gateway.TestADatabaseHasNoSlotRule",
 		family: "databases", symptom: "P[1-8]|reply",
-		edits: []edit{{"front/gateway/dispatch.go", "spec.Slot(c.state.Database(), args)", "spec.Slot(map[bool]int{true: c.state.Database()}[spec.Scope != command.Script], args)"}},
+		edits: []edit{{"front/gateway/client/dispatch.go", "spec.Slot(c.state.Database(), args)", "spec.Slot(map[bool]int{true: c.state.Database()}[spec.Scope != command.Script], args)"}},
 	},
 	{
 		name: "database-restarts-from-empty-copies", test: "control/controller.TestEmptyCopiesRestartOnlyADatabaseThatHasNeverServed",

@@ -6,13 +6,13 @@ var _ = area([]bug{
 	{
 		name: "feed-resumes-from-now", test: "front/gateway.TestASubscriptionMissesNothingThroughAFault",
 		family: "messages", symptom: "P9 heard",
-		edits: []edit{{"front/gateway/listener.go", "f.link, f.tag, f.open = nil, 0, false", "f.link, f.tag, f.open, f.place = nil, 0, false, pubsub.Place{}"}},
+		edits: []edit{{"front/gateway/topics/listener.go", "f.link, f.tag, f.open = nil, 0, false", "f.link, f.tag, f.open, f.place = nil, 0, false, pubsub.Place{}"}},
 	},
 	// A feed's place moves on with each message.
 	{
 		name: "feed-forgets-its-messages", test: "front/gateway.TestASubscriptionMissesNothingThroughAFault",
 		family: "messages", symptom: "P9 once",
-		edits: []edit{{"front/gateway/listener.go", "f.place = n.After()", ""}},
+		edits: []edit{{"front/gateway/topics/listener.go", "f.place = n.After()", ""}},
 	},
 	// A node says that a listener has had everything only while it holds its leases.
 	{
@@ -23,7 +23,7 @@ var _ = area([]bug{
 	// A subscriber is counted only while it hears.
 	{
 		name: "joining-subscriber-is-deaf", test: "front/gateway.TestWhoeverIsCountedHearsTheMessage", family: "messages", odds: unseen,
-		edits: []edit{{"front/gateway/subscriber.go", "s != arriving &&", "s > joining &&"}},
+		edits: []edit{{"front/gateway/topics/subscriber.go", "s != arriving &&", "s > joining &&"}},
 	},
 	{
 		name: "leaving-subscriber-misses-an-unsaved-message", test: "front/gateway.TestWhoeverIsCountedHearsTheMessage", family: "messages", odds: unseen,
@@ -39,15 +39,15 @@ var _ = area([]bug{
 		name: "publish-passes-a-transaction", test: "front/gateway.TestOnePublishersMessagesKeepTheirOrder",
 		family: "messages", symptom: "P9 order",
 		edits: []edit{
-			{"front/gateway/publisher.go", "for r.done || r.hasLetters() && r.sending.mail == nil {", "for r.done || !r.hasLetters() || r.sending.mail == nil {"},
-			{"front/gateway/publisher.go", "r = c.lastPosted.next", ""},
+			{"front/gateway/client/publisher.go", "for r.Done || r.HasLetters() && r.Sending.Mail == nil {", "for r.Done || !r.HasLetters() || r.Sending.Mail == nil {"},
+			{"front/gateway/client/publisher.go", "r = c.lastPosted.Next", ""},
 		},
 	},
 	// A transaction that may publish waits for the commands before it that go another way.
 	{
 		name: "transaction-passes-a-message", test: "front/gateway.TestOnePublishersMessagesKeepTheirOrder",
 		family: "messages", symptom: "P9 order",
-		edits: []edit{{"front/gateway/publisher.go", "if !r.done && !sameWay {", "if !r.done && !sameWay && false {"}},
+		edits: []edit{{"front/gateway/client/publisher.go", "if !r.Done && !sameWay {", "if !r.Done && !sameWay && false {"}},
 	},
 	// Nor does any message pass one that is in doubt.
 	{
@@ -60,20 +60,22 @@ var _ = area([]bug{
 		name: "gateway-keeps-the-only-mail", test: "front/gateway.TestASavedTransactionIsPublishedOnceWhoeverDies",
 		family: "messages", symptom: "P9 heard",
 		edits: []edit{
-			{"front/gateway/link.go", "h.Verb = once.Mail", "h.Verb = once.Write"},
-			{"front/gateway/publisher.go", "func (q *queue) way() pubsub.Way {", `func (r *request) postAttached(reply []byte) bool {
-				if r.client == nil || !pubsub.HasMail(reply) {
+			{"front/gateway/queue/sending.go", "h.Verb = once.Mail", "h.Verb = once.Write"},
+			{"front/gateway/client/caller.go", "c.Answer(r, reply)", `if !c.postAttached(r, reply) {
+				c.Answer(r, reply)
+			}`},
+			{"front/gateway/client/publisher.go", "func (c *client) postMail() {", `func (c *client) postAttached(r *queue.Request, reply []byte) bool {
+				if !pubsub.HasMail(reply) {
 					return false
 				}
-				r.sending = &sending{way: pubsub.Letter}
-				r.sending.mail, r.sending.reply = pubsub.Detach(bytes.Clone(reply))
-				r.client.unposted++
-				r.client.postMail()
+				r.Sending = &queue.Sending{Way: pubsub.Letter}
+				r.Sending.Mail, r.Sending.Reply = pubsub.Detach(bytes.Clone(reply))
+				c.unposted++
+				c.postMail()
 				return true
 			}
 
-			func (q *queue) way() pubsub.Way {`},
-			{"front/gateway/queue.go", "case a.Status == once.Mailed:", "case r.postAttached(reply):\ncase a.Status == once.Mailed:"},
+			func (c *client) postMail() {`},
 		},
 	},
 	// A home drops what a new active posts again.

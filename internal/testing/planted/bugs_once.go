@@ -48,48 +48,48 @@ var _ = area([]bug{
 		name: "old-answers-are-taken", test: "testing/simulation.TestAReadBehindARefusedWriteIsSentAgain",
 		family: "gateway", symptom: wrongEffect,
 		edits: []edit{
-			{"front/gateway/queue.go", " || a.Tag < r.tag:", ":"},
-			{"front/gateway/queue.go", "for ; r != nil && r.tag == a.Tag;", "for a.Tag = r.tag; r != nil && r.tag == a.Tag;"},
+			{"front/gateway/queue/queue.go", " || a.Tag < r.Tag:", ":"},
+			{"front/gateway/queue/queue.go", "for ; r != nil && r.Tag == a.Tag;", "for a.Tag = r.Tag; r != nil && r.Tag == a.Tag;"},
 		},
 	},
 	// 8. A write waits for its connection's reads.
 	{
 		name: "write-passes-reads", test: "testing/simulation.TestAReadThatIsSentAgainSeesNoLaterWrite",
 		family: "gateway", symptom: "P6 pipeline",
-		edits: []edit{prepend("front/gateway/order.go", "func (c *client) awaitsReads(q *queue) bool {", "if true { return false }")},
+		edits: []edit{prepend("front/gateway/client/order.go", "func (c *client) awaitsReads(q *queue.Queue) bool {", "if true { return false }")},
 	},
 	{
 		name: "numbered-read-passes-reads", test: "testing/simulation.TestAReadThatIsSentAgainSeesNoMoreThanTheReadBehindIt",
 		family: "gateway", symptom: "P6 pipeline", odds: rare,
-		edits: []edit{{"front/gateway/order.go", " && c.readAhead(q) == nil", ""}},
+		edits: []edit{{"front/gateway/client/order.go", " && c.readAhead(q) == nil", ""}},
 	},
 	// 9. A write that times out is in doubt, and uses up its number.
 	{
 		name: "doubt-called-unavailable", test: "testing/simulation.TestAWriteThatRanIsNeverCalledUnavailable",
 		family: "gateway", symptom: "P7 refused",
-		edits: []edit{{"front/gateway/replies.go", "text = errUnknown", "text = errUnavailable"}},
+		edits: []edit{{"front/gateway/client/replies.go", "text = errtext.Unknown", "text = errtext.Unavailable"}},
 	},
 	{
 		name: "write-in-doubt-is-dropped", test: "testing/simulation.TestAWriteInDoubtDoesNotLandAfterLaterCommands",
 		family: "gateway", symptom: "P8 doubt", odds: rare,
-		edits: []edit{prepend("front/gateway/queue.go", "func (q *queue) withdraw(r *request) (inDoubt bool) {",
-			"if r.number != 0 && q.floor+1 == q.nextNumber { q.remove(r); q.id, q.floor = 0, q.nextNumber; q.wakeBy(q.account.now); return true }")},
+		edits: []edit{prepend("front/gateway/queue/queue.go", "func (q *Queue) Withdraw(r *Request) (inDoubt bool) {",
+			"if r.Number != 0 && q.Floor+1 == q.nextNumber { q.remove(r); q.ID, q.Floor = 0, q.nextNumber; q.wakeBy(q.Account.Now); return true }")},
 	},
 	// 10. A read shares only a request that has yet to leave, and passes none of its own client's.
 	{
 		name: "read-shares-one-that-has-left", test: "front/gateway.TestAReadSharesNoRequestThatHasLeft",
 		family: "gateway", symptom: "P6 linearizable",
-		edits: []edit{{"front/gateway/link.go", "l.writes++", ""}},
+		edits: []edit{{"front/gateway/link/link.go", "l.Writes++", ""}},
 	},
 	{
 		name: "shared-read-passes-its-own", test: "front/gateway.TestASharedReadPassesNoRequestOfItsOwnClient",
 		family: "gateway", symptom: "P6 pipeline|P6 linearizable",
-		edits: []edit{prepend("front/gateway/share.go", "func (q *queue) mayJoin(twin *request, c *client, last *request) bool {", "if true { return true }")},
+		edits: []edit{prepend("front/gateway/queue/share.go", "func (q *Queue) mayJoin(twin *Request, c Client, last *Request) bool {", "if true { return true }")},
 	},
 	// A write follows its partition, and so is not left in doubt by a short outage.
 	{
 		name:   "write-stays-with-the-old-active",
 		family: "gateway", symptom: "P8 cause",
-		edits: []edit{prepend("front/gateway/account.go", "func (q *queue) move(to *link) {", "if q.nextNumber > q.floor { return }")},
+		edits: []edit{prepend("front/gateway/queue/account.go", "func (q *Queue) move(to *link.Link) {", "if q.nextNumber > q.Floor { return }")},
 	},
 })

@@ -1,0 +1,189 @@
+package admit
+
+import (
+	"math/bits"
+	"time"
+
+	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/platform/host"
+)
+
+// A window bounds the work that has begun to about what the nodes answer in an eighth of the timeout. So however great
+// the load, a command that starts is answered in time, and the rest wait where they cannot be in doubt.
+//
+// Work is counted by weight: the bytes of a request and of the reply that it is expected to get. Each queue has a window
+// for its light requests, so that a hot partition fills only its own. Heavy ones are bounded by the network, so they
+// share their link's. So do light ones while it is congested, since hundreds of queues' windows add up to too much.
+//
+// A transaction or script that may publish is not over until its messages are posted, and counts for that long. Those have
+// a window of their own, so that a channel's home which is slow or out holds up no other command. The heavy ones have
+// several (large_mail.go).
+
+const (
+	// RequestBytes is about what a request takes besides its buffer.
+	RequestBytes = 192
+	// HeavyWeight is that from which a request counts against its link's window.
+	HeavyWeight = 32 << 10
+	// A window's size is its least, and twice what was answered in the last period, up to its most.
+	leastLight, mostLight = 64 << 10, 2 << 20
+	// LeastHeavy and mostHeavy are those of a link.
+	LeastHeavy, mostHeavy = 1 << 20, 16 << 20
+	// The least sizes of hundreds of queues add up to too much, so they lapse on a link with this many requests in flight.
+	busyLinkRequests = 2048
+	// Bytes say nothing of a script's time. So the least size is only a few requests while those have proved too slow for it.
+	leastStrained = 2 << 10
+	// leastOfAllCrossings lets three homes fill their windows, and leave room for others.
+	leastOfAllCrossings = 4 * leastLight
+	// MostCrossings is how many a window holds, whatever they weigh, since each takes a lane.
+	MostCrossings = 256
+)
+
+// Meter adds amounts up over periods.
+type Meter struct {
+	began         host.Instant
+	current, last int
+}
+
+// Add returns the sum of this period or of the last, whichever is more.
+func (m *Meter) Add(amount int, now host.Instant, period time.Duration) (recent int) {
+	switch age := now.Sub(m.began); {
+	case age >= 2*period:
+		*m = Meter{began: now}
+	case age >= period:
+		*m = Meter{began: m.began.Add(period), last: m.current}
+	}
+	m.current += amount
+	return max(m.current, m.last)
+}
+
+// Lately returns the weight that gets through a line in a period.
+func (t *Turns) Lately(l *Line) int { return l.Done.Add(0, t.Now, t.Period()) }
+
+// Pressure is what makes the windows of a queue, or that of a home, smaller.
+type Pressure struct {
+	OnLink *int // the requests in flight on its link
+	// StrainedUntil is a timeout after its requests were last found too slow.
+	StrainedUntil host.Instant
+}
+
+// Window is the weight of some unanswered requests, and the clients that wait to add to it.
+type Window struct {
+	Line
+	Load     int
+	Count    int          // of the requests
+	MovedAt  host.Instant // when one was last answered, or the first began
+	Pressure *Pressure    // of its queue or home; nil for a link's
+	OfHome   bool         // it is a home's, for its crossings
+	// OfAll says that it is an account's, for the crossings of all homes (queue/pacing.go).
+	OfAll  bool
+	OfMail bool       // its requests count until their messages are posted
+	Stage  *mailStage // nil unless they are also heavy
+	opened bool       // it is among its worker's
+}
+
+// HasRoomIn leaves out whether others are waiting, which IsFull asks too.
+func (t *Turns) HasRoomIn(win *Window) bool {
+	return win.Load-win.Stage.overlooked() < t.SizeOf(win)
+}
+
+// SizeOf returns the weight that a window may hold now.
+func (t *Turns) SizeOf(win *Window) int {
+	least, most := leastLight, mostLight
+	switch {
+	case win.OfAll:
+		return min(leastOfAllCrossings+3*t.Lately(&win.Line), mostHeavy) // less, since a take-back queues too
+	case win.Stage != nil:
+		return min(win.Stage.Least+t.Lately(&win.Line), mostHeavy)
+	case win.Pressure == nil:
+		least, most = LeastHeavy, mostHeavy
+	case win.OfCrossings():
+		if win.Count >= MostCrossings {
+			return 0
+		}
+		if most = mostHeavy; t.Now < win.Pressure.StrainedUntil {
+			least = leastStrained
+		}
+	case *win.Pressure.OnLink >= busyLinkRequests:
+		least = 1
+	case t.Now < win.Pressure.StrainedUntil:
+		least = leastStrained
+	}
+	return min(least+2*t.Lately(&win.Line), most)
+}
+
+// StuckAfter is how long a window may go without an answer before that is taken for an outage.
+func (win *Window) StuckAfter(timeout time.Duration) time.Duration {
+	if win.Stage != nil { // each of two nodes saves it in turn
+		return timeout / 2
+	}
+	return timeout / 4
+}
+
+// IsFull reports whether a newcomer has to wait.
+func (t *Turns) IsFull(win *Window) bool { return win.Waiting > 0 || !t.HasRoomIn(win) }
+
+// Burden adds a request's weight.
+func (win *Window) Burden(weight int, now host.Instant) {
+	if win.Load == 0 {
+		win.MovedAt = now
+	}
+	win.Load += weight
+	win.Count++
+	for _, sum := range win.Stage.Sums() {
+		sum.Burden(weight, now)
+		sum.Stage.attribute(win.Stage, weight)
+	}
+}
+
+// Lighten undoes Burden, and has the window's line served at the end of the round.
+func (t *Turns) Lighten(win *Window, weight int) {
+	for _, sum := range win.Stage.Sums() {
+		t.Lighten(sum, weight)
+		sum.Stage.attribute(win.Stage, -weight)
+	}
+	win.Count--
+	if win.Load -= weight; win.Waiting > 0 && !win.opened {
+		win.opened, t.Opened = true, append(t.Opened, win)
+	}
+}
+
+// NoteMoved counts an answer, by which the window grows.
+func (t *Turns) NoteMoved(win *Window, weight int) {
+	win.MovedAt = t.Now
+	win.Done.Add(weight, t.Now, t.Period())
+	for _, sum := range win.Stage.Sums() {
+		t.NoteMoved(sum, weight)
+	}
+}
+
+// replySizes has the bit length of about the largest recent reply, for each kind of request.
+type replySizes [2 * partmap.Slots]uint8
+
+// Kind tells the reads of a slot from its writes, and from those of other slots in its database.
+type Kind uint16
+
+// KindOf returns that of a slot's reads, or of its writes.
+func KindOf(slot int, writes bool) Kind {
+	if writes {
+		return Kind(slot%partmap.Slots*2 + 1)
+	}
+	return Kind(slot % partmap.Slots * 2)
+}
+
+// Slot is that of a kind in database 0.
+func (k Kind) Slot() int { return int(k / 2) }
+
+func (s *replySizes) Note(k Kind, bytes int) {
+	s[k] = uint8(max(bits.Len(uint(bytes)), int(s[k])-1))
+}
+
+// Weigh returns the weight of a request of so many bytes.
+func (t *Turns) Weigh(k Kind, bytes int) int { return RequestBytes + bytes + 3<<t.ReplySizes[k]/4 }
+
+// OfCrossings reports whether it is a home's, or that of all homes.
+func (win *Window) OfCrossings() bool { return win.OfAll || win.OfHome }
+
+// IsCrowded reports whether a crowd waits for a window through which others get.
+func (t *Turns) IsCrowded(win *Window) bool {
+	return win.Waiting >= t.Crowd() && t.MayRefuse() && t.Now.Sub(win.MovedAt) < t.Config.Timeout/4
+}

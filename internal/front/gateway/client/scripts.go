@@ -1,0 +1,83 @@
+package client
+
+import (
+	"slices"
+
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/gateway/queue"
+	"example.com/baton/internal/front/script"
+)
+
+// A gateway keeps the scripts that its clients load or run, in the same kind of cache as a node's.
+// It sends only a script's hash, and the source if the node turns out not to have it.
+
+// quickSourceBytes is the longest script that a worker compiles itself.
+const quickSourceBytes = 2 << 10
+
+// compiles sees that the source in a command, if it has one, gets into the cache. It reports whether the command must wait for that.
+func (c *client) compiles(st *step) (waits bool) {
+	w := c.worker
+	source := st.spec.Source(st.args)
+	if source == nil {
+		return false
+	}
+	scripts := c.state.Scripts(w.Hall.Scripts)
+	if st.spec.Scope != command.Script {
+		scripts = c.state.LoadedScripts(w.Hall.Scripts)
+	}
+	if c.compiled || c.state.Rights&st.spec.Rights == 0 || scripts.FindSource(source) != nil {
+		return false
+	}
+	if len(source) <= quickSourceBytes {
+		_, _ = scripts.Load(source) // the command itself gives the error
+		return false
+	}
+	if c.busy = true; w.compiler.busy {
+		w.compiler.line = append(w.compiler.line, c)
+		return true
+	}
+	w.compiler.busy, source = true, append([]byte(nil), source...)
+	w.Host.Go(func() {
+		_, err := scripts.Load(source)
+		w.Do(func() {
+			c.compiled, c.compileErr = true, err
+			w.compiler.finish(c)
+		})
+	})
+	return true
+}
+
+// compiler has a worker compile one long script at a time, since each takes a hundred times its size in memory.
+type compiler struct {
+	busy bool
+	line []*client
+}
+
+// finish lets a client go on. If its next script is long too, it joins the end of the line.
+func (k *compiler) finish(done *client) {
+	done.busy = false
+	done.run()
+	for k.busy = false; !k.busy && len(k.line) > 0; {
+		c := k.line[0]
+		k.line[0], k.line, c.busy = nil, k.line[1:], false
+		c.run()
+	}
+}
+
+// noteScript keeps the source that a command names by its hash with the request, and reports false if it is unknown.
+func (c *client) noteScript(r *queue.Request, st *step) (known bool) {
+	if !st.spec.ByHash() {
+		return true
+	}
+	s := c.state.Scripts(c.worker.Hall.Scripts).Find(st.args[1])
+	if s != nil {
+		r.Scripts = append(r.Scripts, s)
+	}
+	return s != nil
+}
+
+// lacksScripts reports whether a script that a request names has been flushed or dropped since it was noted.
+func (c *client) lacksScripts(r *queue.Request) bool {
+	scripts := c.state.Scripts(c.worker.Hall.Scripts)
+	return slices.ContainsFunc(r.Scripts, func(s *script.Script) bool { return !scripts.Knows(s) })
+}

@@ -1,0 +1,289 @@
+package client
+
+import (
+	"math"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/gateway/moving"
+	"example.com/baton/internal/front/gateway/queue"
+	"example.com/baton/internal/front/multi"
+	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/front/trail"
+)
+
+// How a connection outlives its gateway's crash.
+//
+// Another process keeps its socket and its trail. The next gateway first asks the nodes what became of the commands that
+// had numbers. Then it runs the trail's input again. A command that has had a reply only gets that again, and the bytes
+// that the client has been sent are not sent twice.
+//
+// That needs each command to leave the connection as it was, unless running it again is sure to do the same. So any
+// other breaks the trail, until all its connection's commands are answered.
+//
+// Unless Config.KeepsAll is set, only a connection that pops has a trail (trailing_pops.go).
+
+// trailing is a client's part in that.
+type trailing struct {
+	trail *trail.Trail // or nil
+	// step is where the command that is starting is in the trail.
+	step moving.Step
+	// replies are those that a predecessor had, by their commands' places in the input.
+	replies map[uint64][]byte
+	// rereads says that a read of several slots has had to run again. The reads behind it may have had their replies while
+	// it lacked a part. Those are older than its new one, and unsent, so they run again too. No write had begun behind it.
+	rereads bool
+	// inherited is where the input that a predecessor had read ends.
+	inherited uint64
+	// blockedMs says when its blocking pops began, by their places in the input.
+	blockedMs map[uint64]int64
+	// answered says that the reply to the command that last started has been logged by logOwnReply.
+	answered bool
+	// waits says that the next command is to be offered again once the replies before it are written.
+	waits bool
+}
+
+// KeepScripts has a keeper's copy of the cache follow it.
+func (g *Hall) KeepScripts() {
+	g.Config.Keeper.KeepScripts(func() (all []trail.Script) {
+		for s := range g.Scripts.All() {
+			all = append(all, trail.Script{Owner: string(s.Owner), Hash: s.SHA1, Lasting: s.Lasting, Source: s.Source})
+		}
+		return all
+	})
+}
+
+// takeTrail gives the client a broken trail if it has none, and can have one.
+func (c *client) takeTrail() {
+	if keeper := c.worker.Config.Keeper; keeper != nil && c.trailing.trail == nil {
+		if c.trailing.trail = keeper.Keep(c.Socket.Host()); c.trailing.trail != nil {
+			c.Socket.Interpose(c.trailing.trail)
+		}
+	}
+}
+
+func (c *client) endTrail() {
+	if t := c.trailing.trail; t != nil {
+		t.Break()
+		c.worker.Config.Keeper.Drop(t)
+		c.trailing.trail = nil
+	}
+}
+
+// takeUp comes after the input of a predecessor's trail has been loaded.
+func (c *client) takeUp(r *trail.Remains) {
+	c.takeTrail()
+	t := c.trailing.trail
+	if t == nil {
+		c.close()
+		return
+	}
+	t.Repeat(r.Written)
+	if r.WaitsSinceMs != 0 {
+		c.resumeWait(time.Duration(c.desk.NowMs()-r.WaitsSinceMs) * time.Millisecond)
+	}
+	c.trailing.inherited = t.Mark(0).Input
+	c.trailing.replies = make(map[uint64][]byte, len(r.Replies))
+	for command, reply := range r.Replies {
+		c.trailing.replies[t.Mark(len(r.Input)).Input+command] = reply
+	}
+	c.trailing.blockedMs = map[uint64]int64{}
+	for command, sinceMs := range r.BlockedMs {
+		c.trailing.blockedMs[t.Mark(len(r.Input)).Input+command] = sinceMs
+	}
+}
+
+// repeats reports that the client has yet to get past what a predecessor did for it.
+func (c *client) repeats() bool {
+	return len(c.trailing.replies) > 0 || c.trailing.trail != nil && c.trailing.trail.Repeats()
+}
+
+// performOnTrail is perform, and sees to the trail if there is one.
+func (c *client) performOnTrail(st *step) {
+	if c.trailing.trail == nil {
+		c.perform(st)
+		return
+	}
+	t, start := &c.trailing, len(c.out.Buf)
+	at, name := t.trail.Mark(c.Socket.Buffered()), st.spec.Name
+	switch t.step.Input, t.step.Log, t.step.Opens = at.Input, at.Log, !c.multi.Begun(); {
+	case !t.step.Opens:
+	case name == "multi" || name == "watch":
+		t.step.Within = &moving.Transaction{Start: at}
+	default:
+		t.step.Within = nil
+	}
+	switch t.answered = false; {
+	case c.breaksTrail(st):
+		t.trail.Break()
+	case c.buildsTransaction(st.spec):
+		c.perform(st)
+		t.step.NoteReply(c.out.Buf[start:])
+		return
+	}
+	reply, had := t.replies[at.Input]
+	delete(t.replies, at.Input)
+	if had && (!t.rereads || c.mayWrite(st)) {
+		c.repeat(st, reply)
+	} else {
+		t.rereads = t.rereads || st.spreads() && !st.spec.Write
+		c.perform(st)
+	}
+	if name == "watch" && at.Input < t.inherited { // a read behind it may get a reply that is older than this watch
+		c.multi.BreakWatches()
+	}
+	if len(c.out.Buf) > start && !t.answered {
+		c.logOwnReply(c.out.Buf[start:])
+	}
+}
+
+// buildsTransaction reports whether a command changes only the client's transaction, and so is run again and not logged.
+func (c *client) buildsTransaction(spec *command.Spec) bool {
+	return c.multi.Queues(spec) || spec.Name == "multi" || spec.Name == "unwatch" || spec.Name == "discard" && c.multi.Open()
+}
+
+// breaksTrail reports whether a successor could not go on from a command.
+func (c *client) breaksTrail(st *step) bool {
+	switch {
+	case st.mayPublish:
+		return true
+	case c.buildsTransaction(st.spec):
+		return false
+	case st.joins: // a trail has one number for each command
+		return st.spec.Write || c.bundle.writes
+	}
+	return !repeatable(st.spec) || st.spec.Write && st.spreads() && !c.crosses(st)
+}
+
+// repeatable lists the commands for which a successor need only give the logged reply, or else run them.
+func repeatable(spec *command.Spec) bool {
+	switch spec.Name {
+	case "exec", "watch", "ping", "echo", "time":
+		return true
+	}
+	return spec.Scope == command.Keyed || spec.Scope == command.Script
+}
+
+func (c *client) mayWrite(st *step) bool {
+	return st.spec.Write || st.spec.Name == "exec" && c.multi.Open() && c.multi.request.Verb == once.Write
+}
+
+// leaveTrail is for a command that is rejected. If a predecessor ran it, as under other rights, the replies would no
+// longer be those that the client has had a part of.
+func (c *client) leaveTrail() {
+	if c.trailing.trail.Break(); c.repeats() {
+		c.trailing.trail.Repeat(math.MaxUint64)
+		c.gone = true
+	}
+}
+
+// repeat gives a command the reply that it had. A watch has been lost with its link, so its keys count as changed.
+func (c *client) repeat(st *step, reply []byte) {
+	switch c.out.Raw(reply); st.spec.Name {
+	case "exec":
+		if c.multi.Open() {
+			c.multi.reset(c.worker)
+		}
+	case "watch":
+		c.multi.AddWatch(&queue.Watch{Watch: multi.Watch{Slot: st.slot, Keys: len(st.args) - 1, Confirmed: true, Ended: true}})
+	}
+}
+
+// logOwnReply is for one that the gateway gives the command that last started.
+func (c *client) logOwnReply(reply []byte) {
+	c.trailing.answered = true
+	c.logReply(c.trailing.step, reply)
+}
+
+// logAnswer is given a request's reply, which is nil for a try of a pop that is to wait again.
+func (c *client) logAnswer(r *queue.Request, reply []byte) {
+	if r.Pop == nil || reply != nil {
+		c.logReply(r.Step, reply)
+	} else if t := c.trailing.trail; t.Whole() {
+		t.Numbered(r.Step.Input, trail.Number{})
+	}
+}
+
+func (c *client) logReply(step moving.Step, reply []byte) {
+	step.NoteReply(reply)
+	if t := c.trailing.trail; c.move.unsettled {
+		t.Break()
+	} else if t.Whole() {
+		t.Replied(step.Input, reply)
+	}
+}
+
+func (c *client) NoteNumber(q *queue.Queue, r *queue.Request) {
+	switch {
+	case !c.trailing.trail.Whole():
+	case r.IsPart(), r.Bundle != nil: // a trail has one number for a command, and later writes may now pass this one
+		c.trailing.trail.Break()
+	default:
+		c.trailing.trail.Numbered(r.Step.Input, trail.Number{Partition: uint64(q.Partition), ID: q.ID, Number: r.Number, Floor: q.Floor, Across: q.IsLane(), Try: r.Pop != nil})
+	}
+}
+
+// sparesTrail reports that a read of several slots is to have no numbers, which would break the trail. Writes then wait
+// for it, so that ends before a long pipeline could time out.
+func (c *client) sparesTrail() bool {
+	return c.trailing.trail.Whole() && c.mayWaitForTrail()
+}
+
+// mayWaitForTrail reports whether the client's pipeline has time to spare.
+func (c *client) mayWaitForTrail() bool {
+	return c.worker.Now.Sub(c.pipelineSince()) < c.worker.Config.Timeout/4
+}
+
+// advanceTrail comes after a round's replies are written.
+func (c *client) advanceTrail() {
+	if c.trailing.waits && c.quiet() {
+		c.trailing.waits = false
+		c.task.Post()
+	}
+	c.logWait()
+	switch t := c.trailing.trail; {
+	case c.Closing() || c.Cutoff.On():
+		t.Break()
+	case t == nil || c.out.Unsent() > 0:
+	case c.head != nil:
+		if step := c.head.Step; t.Whole() && step.Opens {
+			t.Advance(trail.Mark{Input: step.Input, Log: step.Log})
+		} else if t.Whole() && step.Within != nil && c.head.Spec.Name == "exec" {
+			t.AdvanceBehind(step.Within.Start, step.Within.ReplyBytes)
+		}
+	case c.multi.Begun():
+	case c.pop != nil:
+		c.advanceToPop()
+	case t.Whole():
+		t.Advance(t.Mark(c.Socket.Buffered()))
+	case !c.busy && c.Socket.Buffered() <= smallBytes:
+		c.beginTrail(trail.Prelude{})
+	}
+}
+
+// quiet reports that every command that has begun has had its reply written.
+func (c *client) quiet() bool { return c.head == nil && c.out.Unsent() == 0 }
+
+// beginTrail makes the broken trail of a quiet client whole, if it can.
+func (c *client) beginTrail(begun trail.Prelude) {
+	if c.settle(); c.state.Subscribed || c.repeats() || c.move.unsettled || c.state.Portable().Caching != 0 {
+		return
+	}
+	m := c.moved()
+	m.PopWaited = 0             // the state outlasts that pop
+	state, _ := cbor.Marshal(m) // it has only plain fields
+	c.trailing.trail.Begin(state, begun, c.Socket.AppendBuffered(nil))
+}
+
+// logWait lets a successor go on with the timeout of the oldest unanswered command.
+func (c *client) logWait() {
+	if t := c.trailing.trail; t != nil {
+		var sinceMs int64
+		if waited, waits := c.oldestWait(); waits {
+			sinceMs = c.desk.NowMs() - waited.Milliseconds()
+		}
+		t.Waits(sinceMs)
+	}
+}

@@ -1,0 +1,143 @@
+package client
+
+import (
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/gateway/queue"
+	"example.com/baton/internal/front/gateway/span"
+	"example.com/baton/internal/front/multi"
+	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/front/resp"
+)
+
+// A transaction is kept here until its EXEC, and then sent as one request. So no link is ever
+// in a MULTI that another client's command could enter.
+
+const errNoMulti = "NOMULTI Command not allowed inside a transaction"
+
+// transaction is a client's MULTI and WATCH state.
+type transaction struct {
+	multi.Builder[*queue.Watch]
+	request *queue.Request // MULTI and the commands so far
+	span    span.Span      // empty unless it is a crossing
+	pops    bool           // one of its commands does, and the gateway has a keeper
+}
+
+func (t *transaction) bytes() int {
+	if t.request == nil {
+		return 0
+	}
+	return cap(t.request.Buf)
+}
+
+func (t *transaction) reset(w *Worker) {
+	t.Reset()
+	t.span, t.pops = span.Span{}, false
+	if t.request != nil {
+		w.pool.Recycle(t.request)
+		t.request = nil
+	}
+}
+
+// reject answers a command that can neither run nor be queued.
+func (c *client) reject(args [][]byte, why string) {
+	c.leaveTrail()
+	why, ends := c.multi.Refuse(c.state, args, why, new(queue.Watch))
+	if ends {
+		c.multi.reset(c.worker)
+		c.failed = true
+	}
+	c.out.Error(why)
+}
+
+var multiCommand = [][]byte{[]byte("MULTI")}
+
+func (c *client) startMulti(*step) {
+	t := &c.multi
+	t.Multi()
+	c.failed, t.request = false, c.worker.pool.NewRequest(queue.VerbOf(t.Watching()))
+	t.request.AddCommand(multiCommand)
+	c.out.OK()
+}
+
+// enqueue adds a command to the transaction. Whatever EXEC would refuse is refused here, with a code other than ERR:
+// after ERR, phpredis goes on to send EXEC, and then waits a minute for replies that do not come.
+func (c *client) enqueue(st *step) {
+	t, r, spec := &c.multi, c.multi.request, st.spec
+	runsOnNode := spec.Scope == command.Keyed || spec.Scope == command.Script || spec.Name == "unwatch" ||
+		spec.Scope == command.Local && !spec.NoScript
+	why, crosses := t.Check(spec), c.crosses(st)
+	if why == "" && crosses {
+		t.span, why = c.spanOf(st)
+	}
+	switch {
+	case why != "":
+	case c.state.Leaves(st.args):
+		why = "NOMULTI " + command.ErrTextOtherDatabase
+	case !runsOnNode:
+		why = errNoMulti
+	case !crosses && (st.badKeys == command.ErrTextCrossSlot || !t.Fits(st.slot)):
+		why = command.ErrTextCrossSlot
+	case t.Spoiled():
+	case spec.Scope == command.Script && !c.noteScript(r, st):
+		why = t.MissScript()
+	default:
+		r.Publications.Note(t.Commands(), spec, st.args)
+		if st.addTo(r); spec.Write {
+			r.Verb = once.Write
+		}
+		if len(r.Buf) > once.MaxBytes || r.Args > once.MaxArgs {
+			why, r.Buf = errTooLarge, nil
+		}
+	}
+	if why != "" {
+		c.reject(st.args, why)
+		return
+	}
+	t.Add(st.slot)
+	c.out.Simple("QUEUED")
+}
+
+func (c *client) exec(st *step) {
+	t := &c.multi
+	if t.Open() && c.lacksScripts(t.request) {
+		t.MissScript()
+	}
+	switch why := t.Exec(c.state.Database()); {
+	case !t.Open():
+		c.out.Error(multi.ErrNoMulti)
+		return
+	case c.crosses(st):
+		c.execAcross(st)
+	case why != "":
+		c.out.Error(why)
+		c.failed = true
+	default:
+		r, watches := t.request, t.TakeWatches()
+		w := resp.Writer{Buf: once.AppendNumber(r.Buf, uint64(1+len(watches)))}
+		w.BulkString("EXEC")
+		for _, watch := range watches {
+			w.Buf = once.AppendNumber(w.Buf, watch.Name)
+		}
+		r.Buf, r.Args, r.Watches = w.Buf, r.Args+2+len(watches), watches
+		t.request = nil
+		c.start(r, t.Slot())
+	}
+	t.reset(c.worker)
+}
+
+func (c *client) discard(*step) {
+	switch why := c.multi.Discard(c.failed); {
+	case why != "":
+		c.out.Error(why)
+	case c.multi.Open():
+		c.unwatch(nil)
+	default:
+		c.out.OK()
+	}
+	c.failed = false
+}
+
+func (c *client) unwatch(*step) {
+	c.multi.reset(c.worker)
+	c.out.OK()
+}

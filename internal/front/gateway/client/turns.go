@@ -1,0 +1,142 @@
+package client
+
+import (
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/gateway/admit"
+	"example.com/baton/internal/front/gateway/queue"
+	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/front/pubsub"
+	"example.com/baton/internal/platform/host"
+)
+
+// verdict is what becomes of a command that is ready to start.
+type verdict uint8
+
+const (
+	starts verdict = iota
+	waits
+	overloads // it is refused, since a queue stands (admit/overload.go)
+	expires   // or since it has waited for the timeout
+)
+
+// admit gives the verdict on the client's next command. If that is to wait, the client is in line.
+func (c *client) admit(st *step) verdict {
+	w, t := c.worker, &c.worker.turns
+	q, win, weight := c.destination(st)
+	inTurn := t.Client == &c.waiting && t.Left > 0
+	if q != nil && w.Now >= c.startsBy(q, win) {
+		return expires
+	}
+	lone := weight <= admit.LoneWeight && len(st.text) == c.Socket.Buffered() && c.head == nil && !c.waiting.Arrears.Refusing
+	if !inTurn && !lone && c.waiting.Line == nil && (t.Line.Waiting > 0 || t.RoundLeft <= 0) {
+		if c.fallsBehind(st) && t.Client == &c.waiting {
+			t.Spent = true
+			return c.turnAway(st)
+		}
+		c.queueUp(&t.Line, st, weight, host.Never)
+		return waits
+	}
+	if q != nil && (!inTurn || t.From != &win.Line) && w.turns.IsFull(win) {
+		if v := c.awaitWindow(q, win, st, weight); v != starts {
+			return v
+		}
+	}
+	t.Left, t.RoundLeft = t.Left-weight, t.RoundLeft-weight
+	c.waiting.Arrears.Taken += len(st.text)
+	return starts
+}
+
+// startsBy is when the next command has waited too long for a window.
+func (c *client) startsBy(q *queue.Queue, win *admit.Window) host.Instant {
+	if win.OfCrossings() {
+		return c.dueIn(q).Add(-c.worker.TakeBackTime())
+	}
+	return c.dueIn(q)
+}
+
+// destination returns a command's weight, and the queue and window that it must pass, if any.
+func (c *client) destination(st *step) (q *queue.Queue, win *admit.Window, weight int) {
+	spec, slot, bytes, writes := st.spec, st.slot, len(st.text), st.spec.Write
+	var publications pubsub.Publications
+	switch {
+	case c.account.Queues == nil, st.joins:
+		return nil, nil, admit.RequestBytes + bytes
+	case c.multi.Open() && spec.Name == "exec":
+		r := c.multi.request
+		slot, bytes, writes, publications = c.multi.Slot(), len(r.Buf), r.Verb == once.Write, r.Publications
+		if c.crosses(st) {
+			return c.crossingDestination(st, bytes, writes)
+		}
+	case !c.multi.Open() && c.crosses(st):
+		return c.crossingDestination(st, bytes, writes)
+	case !c.multi.Open() && st.spreads():
+		return c.fullQueueOf(st)
+	case !c.multi.Open() && spec.Publishes():
+		m := command.MessageOf(st.args)
+		slot, writes = pubsub.Home(m.Sharded, m.Channel), true
+	case c.multi.Open() || st.badKeys != "" || spec.Scope != command.Keyed && spec.Scope != command.Script || spec.Blocks():
+		return nil, nil, admit.RequestBytes*len(st.args) + bytes
+	}
+	slot = c.anySlot(slot)
+	q, weight = c.account.QueueFor(slot), c.worker.turns.Weigh(admit.KindOf(slot, writes), bytes)
+	if c.mayMail(st) {
+		return q, q.MailWindowFor(weight, publications), weight
+	}
+	return q, q.WindowFor(weight), weight
+}
+
+// awaitWindow is admit for a command whose window has no room for it.
+func (c *client) awaitWindow(q *queue.Queue, win *admit.Window, st *step, weight int) verdict {
+	w, timeout := c.worker, c.worker.Config.Timeout
+	moving := w.Now.Sub(win.MovedAt) < win.StuckAfter(timeout)
+	until, end := c.startsBy(q, win), expires
+	// Heavy mail goes from line to line, so a short one does not show that there is no overload.
+	if moving && w.turns.MayRefuse() && (win.Waiting >= w.turns.Crowd() || win.Stage != nil || win.Pressure == nil && w.Now.Sub(win.Since) >= timeout/2) {
+		until, end = c.dueIn(q).Add(-w.AnswerTime()), overloads
+	}
+	switch {
+	case !moving && q.Head == nil && !win.OfCrossings(): // it is other partitions that are stuck
+		return starts
+	case w.Now >= until:
+		return end
+	case c.waitedOutAnOutage(q):
+		return expires
+	case c.waiting.Line == &win.Line:
+		c.waiting.Until = min(until, w.Now.Add(timeout/4))
+	case moving && (c.fallsBehind(st) || w.turns.TooLong(&win.Line, weight)):
+		return c.turnAway(st)
+	default:
+		c.leaveLine()
+		c.fixDue()
+		c.queueUp(&win.Line, st, weight, min(until, w.Now.Add(timeout/4)))
+	}
+	return waits
+}
+
+// queueUp takes the commands behind the next to be like it.
+func (c *client) queueUp(l *admit.Line, st *step, weight int, until host.Instant) {
+	wanted := len(c.Socket.Input()) / len(st.text) * weight
+	c.worker.turns.LineUp(l, &c.waiting, max(weight, min(wanted, c.worker.turns.TurnIn(l))), until)
+	if c.tail != nil {
+		c.tail.EndsBatch = true
+	}
+}
+
+// staysInLine reports whether the client has no reason to offer its next command again.
+func (c *client) staysInLine() bool {
+	return c.waiting.Line != nil && !c.gone && c.worker.Now < c.waiting.Until
+}
+
+// readsAtItsTurn reports that a client has no reason to read before then, whatever else its task runs for.
+func (c *client) readsAtItsTurn() bool {
+	return c.waiting.Line == &c.worker.turns.Line && len(c.Socket.Input()) < readAheadBytes && !c.out.Blocked && !c.Closing()
+}
+
+func (c *client) takeTurn() {
+	c.run()
+	for n := 1; n < admit.RefusalReads && c.worker.turns.RoundLeft > 0 && c.waiting.Arrears.Refusing && !c.stalled && !c.Closed(); n++ {
+		c.run()
+	}
+}
+
+func (c *client) leaveLine() { c.worker.turns.LeaveLine(&c.waiting) }

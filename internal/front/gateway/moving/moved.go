@@ -1,0 +1,59 @@
+// Package moving is what passes from one gateway's process to the next, at a handover or after a crash.
+package moving
+
+import (
+	"time"
+
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/pubsub"
+	"example.com/baton/internal/front/trail"
+	"example.com/baton/internal/platform/host"
+)
+
+// Moved is what goes with a connection. Its fields keep their names from one release to the next.
+type Moved struct {
+	Client      command.Portable
+	ClusterPort bool
+	Input       []byte // that has been read, but not started
+	// PopWaited is how long the first command of that has been blocked, which keeps its place among the waiters.
+	PopWaited time.Duration
+	// InputWaited is how much of its timeout any other first command has used.
+	InputWaited time.Duration `json:",omitempty"`
+	// Owed says that the reply to a write is still on its way. The rest are the client's fields of the same names.
+	Owed, Doubts, Waited, Failed bool
+
+	Topics []MovedTopic
+	Places []MovedPlace
+	Ticket *Ticket `json:",omitempty"`
+
+	// Remains is set if it comes from a gateway that has crashed (client/trailing.go).
+	Remains *trail.Remains `json:"-"`
+}
+
+// Successor takes connections. Workers call it, so it must not block.
+type Successor interface {
+	Takes(host.Socket) bool
+	// ShowsTickets reports whether it gives a Moved's to the nodes. Otherwise they would count the subscriber twice.
+	ShowsTickets() bool
+	// Take leaves the socket closed. If the connection does not arrive, it must come back through Adopt.
+	Take(host.Socket, *Moved)
+}
+
+// Ticket names a subscriber's move.
+type Ticket struct {
+	Listener string // that it has left
+	Serial   uint64
+}
+
+// MovedTopic is a subscription.
+type MovedTopic struct {
+	Kind uint8
+	Name string
+}
+
+// MovedPlace is where in a partition's log a subscriber's next message may be.
+type MovedPlace struct {
+	Partition             int
+	Branch, Record, Event uint64
+	Pass                  pubsub.Pass `json:",omitzero"`
+}

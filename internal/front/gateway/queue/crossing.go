@@ -1,0 +1,71 @@
+package queue
+
+import (
+	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/front/gateway/errtext"
+	"example.com/baton/internal/front/gateway/span"
+	"example.com/baton/internal/front/once"
+)
+
+// Crossing is one that has started.
+type Crossing struct {
+	span.Span
+	Account   *Account
+	Request   *Request // nil once that has been given up on, or is over
+	Bare      bool     // it is a bare command (client/spread.go), or begins with one
+	Leads     bool     // the commands behind it may join it (client/bundle.go)
+	InDoubt   bool     // it has been given up on, and may still run
+	Rehomed   bool
+	TakenBack bool // or that has been tried
+	crowded   bool // it began in an overload
+	weight    int  // in the window of all, while it counts there
+}
+
+// Over reports that it can no longer run.
+func (x *Crossing) Over() bool { return !x.InDoubt && (x.Request == nil || x.Request.Done) }
+
+// LeaveInDoubt is given a crossing's request that is given up on, and the empty write that stands for it.
+func (x *Crossing) LeaveInDoubt(r, empty *Request) {
+	x.Request, x.InDoubt = nil, r.Writes()
+	r.Crossing, empty.Crossing = nil, x
+}
+
+// rehome is given a crossing that has left its lane without running, since another of its slots asks to be the home.
+func (a *Account) rehome(r *Request, answer []byte) {
+	slot, ok := once.Number(answer)
+	if ok = ok && slot < partmap.Slots; ok {
+		a.Pool.Heat.Add(int(slot), span.ClaimedHeat)
+	}
+	if r.Client == nil {
+		a.Pool.Recycle(r)
+		return
+	}
+	if !ok || r.Args == 0 { // which has been disarmed
+		r.Client.Fail(r, errtext.Unavailable)
+		return
+	}
+	r.Crossing.Rehomed = true
+	a.AddCrossing(r, int(slot))
+}
+
+// numberCrossing is for a read whose home is too old to take it without a number.
+func (q *Queue) numberCrossing(r *Request) {
+	if r.Client != nil {
+		r.Verb, r.OnlyReads = once.Write, true
+		q.Reads--
+		r.Client.NoteReadNumbered()
+	}
+	q.rewindCalmly()
+}
+
+// appendAcross writes a lane's write or read.
+func appendAcross(b []byte, h *once.Header, r *Request) []byte {
+	var final uint64
+	if r.Crossing != nil && r.Crossing.Rehomed {
+		final = 1
+	}
+	if h.Verb = once.Across; r.Verb == once.Read {
+		h.ID, h.Number, h.Floor = 0, 0, 0
+	}
+	return once.AppendNumber(h.Append(b, 1+r.Args), final)
+}

@@ -1,0 +1,88 @@
+package queue
+
+import (
+	"time"
+
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/platform/host"
+)
+
+// Passage is how a request has fared. For a command over several slots, it is that of the last part to be answered.
+type Passage struct {
+	through          *Queue       // nil if it has been in none
+	queuedAt, sentAt host.Instant // the second is 0 while it is unsent
+}
+
+// setback is what last made a queue send its requests again.
+type setback struct {
+	cause string
+	at    host.Instant
+}
+
+// The causes that the slow log gives. docs/monitoring.md explains them.
+const (
+	causeMove, causeLink, causeRefusal = "role-change", "no-link", "refused"
+	causeSlowCommand, causeDiskFull    = "slow-command", "disk-full"
+	causeLoan                          = "locked"
+	causeHeld, causeQueue, causeNode   = "held", "queue", "node"
+)
+
+func (q *Queue) noteSetback(cause string) { q.setback = setback{cause, q.Account.Now} }
+
+// Why blames the longest part of a request's time.
+func (p *Passage) Why(took time.Duration, now host.Instant) command.Why {
+	q := p.through
+	if q == nil {
+		return command.Why{Partition: -1, Cause: causeQueue, Queued: took}
+	}
+	why := command.Why{Partition: q.Partition, Node: q.Link.Addr, Cause: causeNode, Queued: now.Sub(p.queuedAt)}
+	if why.Held = max(took-why.Queued, 0); p.sentAt != 0 {
+		why.Queued, why.OnNode = p.sentAt.Sub(p.queuedAt), now.Sub(p.sentAt)
+	}
+	switch {
+	case why.OnNode >= max(why.Held, why.Queued):
+	case q.setback.at >= now.Add(-took) && q.setback.cause != "":
+		why.Cause = q.setback.cause
+	case why.Held > why.Queued:
+		why.Cause = causeHeld
+	default:
+		why.Cause = causeQueue
+	}
+	return why
+}
+
+// Abridged returns the request as the slow log shows it.
+func (r *Request) Abridged() []string {
+	if r.Gather != nil {
+		return r.Gather.Abridged()
+	}
+	if r.Verb == once.Watch {
+		return command.Abridge(append([][]byte{[]byte("WATCH")}, r.Arguments()...))
+	}
+	var commands [][][]byte
+	for args, ok := r.Arguments(), true; ok && len(args) > 0; {
+		var words [][]byte
+		if words, args, ok = once.CutCommand(args); ok {
+			commands = append(commands, words)
+		}
+	}
+	switch len(commands) {
+	case 0:
+		return []string{r.Spec.Name}
+	case 1:
+		return command.Abridge(commands[0])
+	}
+	return command.AbridgeTransaction(commands[1 : len(commands)-1]) // without its MULTI and EXEC
+}
+
+// Arguments parses the buffer of a request that is not done.
+func (r *Request) Arguments() (args [][]byte) {
+	for rest, whole := r.Buf, true; whole && len(rest) > 0; {
+		var e resp.Element
+		e, rest, whole = resp.CutElement(rest)
+		args = append(args, e.Text)
+	}
+	return args
+}

@@ -1,0 +1,88 @@
+package queue
+
+import (
+	"slices"
+
+	"example.com/baton/internal/front/gateway/admit"
+	"example.com/baton/internal/front/pubsub"
+	"example.com/baton/internal/platform/host"
+)
+
+// mailWindowOf returns the window that a request which may publish counts against.
+func (q *Queue) mailWindowOf(weight int, publications pubsub.Publications) *admit.Window {
+	if weight < admit.HeavyWeight {
+		q.mailing.Pressure, q.mailing.OfMail = &q.Pressure, true
+		return &q.mailing
+	}
+	a, home := q.Account, ""
+	if slot, known := publications.FirstHome(); known {
+		home = a.QueueFor(slot).Link.Addr
+	}
+	win := a.heavyMail.Pair(q.Link.Addr, home)
+	win.Stage.Least = admit.LeastHeavy/max(len(a.Nodes.Links)*len(a.Nodes.Links), 1) + 1
+	return win
+}
+
+// MailWindowFor returns the window that it has to pass next. With a turn in one, it needs only room in the others.
+func (q *Queue) MailWindowFor(weight int, publications pubsub.Publications) *admit.Window {
+	a, own := q.Account, q.mailWindowOf(weight, publications)
+	if own.Stage == nil {
+		return own
+	}
+	path, bars := own.Stage.Path, a.Turns.IsFull
+	for _, win := range path {
+		if a.Turns.Client != nil && a.Turns.From == &win.Line {
+			own, bars = win, func(other *admit.Window) bool { return !a.Turns.HasRoomIn(other) }
+		}
+	}
+	if i := slices.IndexFunc(path, bars); i >= 0 {
+		return path[i]
+	}
+	return own
+}
+
+// WindowFor returns the one that a request of some weight counts against.
+func (q *Queue) WindowFor(weight int) *admit.Window {
+	if weight >= admit.HeavyWeight || q.Link.Congested {
+		return &q.Link.Heavy
+	}
+	q.light.Pressure = &q.Pressure
+	return &q.light
+}
+
+// Load counts a request against its window.
+func (q *Queue) Load(r *Request, weight int) {
+	if r.MayPublish {
+		r.CountAgainst(q.mailWindowOf(weight, r.Publications), weight, q.Account.Now)
+	} else {
+		r.CountAgainst(q.WindowFor(weight), weight, q.Account.Now)
+	}
+}
+
+// CountAgainst adds a request to the load of a window.
+func (r *Request) CountAgainst(win *admit.Window, weight int, now host.Instant) {
+	r.window, r.Weight = win, weight
+	win.Burden(weight, now)
+}
+
+// Unload ends that. It accepts a request that counts against none.
+func (p *Pool) Unload(r *Request) {
+	if r.Crossing.leaveAll(); r.window != nil {
+		p.Turns.Lighten(r.window, r.Weight)
+		r.window = nil
+	}
+}
+
+// NoteAnswer learns from a request that is about to be unloaded.
+func (p *Pool) NoteAnswer(r *Request, replyBytes int) {
+	if x := r.Crossing; x != nil && x.weight > 0 {
+		x.Account.noteCrossed(r)
+	}
+	if win := r.window; win != nil {
+		p.Turns.NoteMoved(win, r.Weight)
+		if r.shared {
+			replyBytes /= sharedFraction
+		}
+		p.Turns.ReplySizes.Note(r.Kind, replyBytes)
+	}
+}
