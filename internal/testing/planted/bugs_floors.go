@@ -13,7 +13,7 @@ var _ = area([]bug{
 		edits: []edit{{"control/controller/floors.go", "if fs.count == 0 ||", "if fs.count >= 0 ||"}},
 	},
 	{
-		name: "a-voter-adopts-a-map-without-floors", test: "testing/simulation.TestAVoterWithAnOldDiskLearnsTheFloors",
+		name: "a-voter-adopts-a-map-without-floors", test: "testing/simulation.TestAVoterThatMissedTheirEntriesLearnsTheFloors",
 		family: "floors", symptom: "recover:",
 		edits: []edit{{"control/agent/floors.go", "if !m.InElectorate(to) {", "if true {"}},
 	},

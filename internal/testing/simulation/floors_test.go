@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -79,31 +78,47 @@ func TestTwoOldDisksWaitForTheThird(t *testing.T) {
 	}
 }
 
-// Such a voter may take its map from an upstream, in place of the entries that it has missed.
-func TestAVoterWithAnOldDiskLearnsTheFloors(t *testing.T) {
+// electUntil pauses one controller after another, until the wanted kind of server is elected.
+func (c *cluster) electUntil(wanted func(*server) bool) {
+	for tries := 0; !wanted(c.controller()) && c.violation == nil; tries++ {
+		if tries == 30 {
+			c.violate("no wanted server has become the controller")
+		}
+		former := c.controller()
+		former.Process().Pause()
+		c.expect(c.await("an election", roleLimit, func() bool { return c.controller() != former }))
+		former.Process().Resume()
+		c.expect(c.pass(time.Second))
+	}
+}
+
+// A voter that is cut off from the controller takes its map from an upstream, in place of the entries that it has missed.
+func TestAVoterThatMissedTheirEntriesLearnsTheFloors(t *testing.T) {
 	playDisaster(t, setAmongSeven, func(c *cluster) {
+		outside := func(s *server) bool { return !slices.Contains(c.latest.Plan[0], s.id) }
+		c.rescuing = false // so that elections are noted
+		c.electUntil(outside)
+		c.expect(c.settle())
+		controller := c.controller()
+		cutOff := slices.DeleteFunc(c.others(controller), func(s *server) bool { return !outside(s) })
+		for _, s := range cutOff {
+			c.world.Cut(s.Machine, controller.Machine)
+		}
+		c.expect(c.pass(time.Second))
 		images := c.sellPastImages()
 		c.expect(c.pass(floorTime))
-		c.stopFirstSet(images)
-		old := slices.DeleteFunc(c.membersOfFirst(), func(s *server) bool { return s.Process() == nil })
-		for tries := 0; !slices.Contains(old, c.controller()); tries++ {
-			if tries == 30 {
-				c.expect(errors.New("neither old disk has become the controller's"))
-				return
-			}
-			former := c.controller()
-			former.Process().Pause()
-			c.expect(c.await("an election", roleLimit, func() bool { return c.controller() != former }))
-			former.Process().Resume()
-			c.expect(c.pass(time.Second))
-		}
+		controller.ask(admin.Request{Op: admin.OpDrain, Node: controller.Name()}, func(_ any, err error) { c.expect(err) }) // for a new map
+		c.expect(c.pass(2 * time.Second))
+		c.world.HealAll()
+		c.expect(c.pass(2 * time.Second))
+		c.electUntil(func(s *server) bool { return slices.Contains(cutOff, s) })
+		c.expect(c.settle())
+
+		c.rescuing = true
+		c.stopFirstSet(images).start()
 		c.expect(c.pass(roleLimit))
-		c.expectFirstToWait()
-		for _, s := range c.inService() {
-			s.start()
-		}
-		c.expect(c.pass(roleLimit))
-		c.recoverUntil(c.rescued)
+		c.recoverUntil(c.rescued) // which is needed only if the third had left the set
+		c.call(c.active()).send("GETDEL seat").expect(`$"cat"`)
 	})
 }
 
