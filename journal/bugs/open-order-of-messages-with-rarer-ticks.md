@@ -1,0 +1,15 @@
+# One run with rarer ticks broke the order of messages
+
+**Found by** the simulator, in a study of the nodes' path that made ticks five times rarer. Of 1,400 seeds in eight families, one broke `P9 order`. Its seed, its trace and the exact change were not kept. It is open, since it has not been seen again.
+
+**The search.** Only the families `messages` and `databases` publish.
+
+| Build | Seeds | Failures |
+|---|--:|---|
+| e4f9a9eb, with `FlowRound` at 500 ms | 600, and an uncounted run of 16 minutes | One, below |
+| e4f9a9eb, with every spacing of whole rounds five times as long | 1,000 | None |
+| 9e11727b, with `FlowRound` at 500 ms | 600 | None |
+
+**By reading.** A tick does one thing for messages: it lists the parcels that have been posted. A later list only makes a new active post more of them again, which their stamps drop. So the rarer ticks probably only changed the schedule. Some runs at e4f9a9eb began at format level 3, which kept the order by rules of its own that have since been deleted. Nothing shows that the failure was there.
+
+**The one failure** was the workload's: `messages` seed 381 said that no message got out of a partition. The workload did not know that partition's active, picked a removed node five times, and used up its 30 s in dialling that. It now starts at a live node, with the same deadline, and that seed passes.
