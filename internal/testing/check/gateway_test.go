@@ -207,3 +207,20 @@ func TestGatewayRules(t *testing.T) {
 		})
 	}
 }
+
+func TestAGatewayWhoseClockRunsFastMayGiveUpAsMuchSooner(t *testing.T) {
+	for _, c := range []struct {
+		drift   float64
+		tookMs  int64
+		allowed bool
+	}{{0, 890, false}, {0.025, 890, true}, {0.025, 870, false}} {
+		report := check.Check(written(0,
+			relayed("x", 100, c.tookMs, "INCR n", check.Error{Text: "UNAVAILABLE for now"}),
+			check.Event{Kind: check.KindGateway, Source: "x", Node: "g:1", Timeout: time.Second},
+			check.Event{Kind: check.KindWatch, Source: "x", Nodes: []string{"a:1"}},
+		), check.Options{ClockDrift: c.drift})
+		if (report.Counts[check.RuleAnswered] == 0) != c.allowed {
+			t.Errorf("%+v:\n%v", c, report)
+		}
+	}
+}
