@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/command/commandtest"
 	"example.com/baton/internal/front/gateway"
 )
@@ -89,8 +90,9 @@ func TestSomeCommandsSpanSlots(t *testing.T) {
 	c.says("MSET"+pairs, "+OK", "MGET"+keys, "*["+values[1:]+"]", "DEL"+keys, ":3000")
 }
 
-func TestAWriteThatRanInPartIsUnknown(t *testing.T) {
-	w := newWorld(t, gateway.Config{})
+func TestAtLevel4AWriteThatRanInPartIsUnknown(t *testing.T) {
+	t.Parallel()
+	w := newWorldAt(t, gateway.Config{}, format.Level4)
 	other := w.keyApartFrom("a")
 	w.Cut(w.front, w.active("a"))
 	w.dial().says("MSET a 1 "+other+" 1", "-UNKNOWN The write may have been saved in only some…").

@@ -197,7 +197,7 @@ func TestAGatewaysSlowLogHasTheCommandsThatItsClientsWaitedFor(t *testing.T) {
 	slowly("MULTI", "SET k secret", "INCR {k}n", "EXEC")
 	root.shows("SLOWLOG GET 1", `"EXEC".*"SET".*"k".*"INCR".*"{k}n"`, "!secret", "!more bytes")
 	slowly("MSET k 1 other 2")
-	root.shows("SLOWLOG GET 1", `"MSET".*"k".*3 more arguments`)
+	root.shows("SLOWLOG GET 1", `"MSET".*"k".*"other"`)
 	slowly("MSETNX k 1 other 2")
 	root.shows("SLOWLOG GET 1", `"MSETNX".*"k".*"other"`)
 	app.says("SLOWLOG LEN", ":4", "SLOWLOG GET", "-NOPERM…", "SLOWLOG RESET", "-NOPERM…")

@@ -9,6 +9,7 @@ import (
 
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/node"
 	"example.com/baton/internal/testing/check"
@@ -156,6 +157,7 @@ func (c *cluster) startLoad() {
 		config.Pause = pick(c.run, config.Pause, config.Pause, config.Pause/3)
 		config.Messages, config.Crossings, config.Sweeps = c.shape.messages, c.shape.crossings, c.shape.sweeps
 		config.Bulky = c.shape.bulky
+		config.AtomicBare = c.shape.gateway.Crossings && cmp.Or(c.shape.Level, format.Latest) >= format.Level5
 		if c.shape.queues {
 			config.Families = []workload.Family{workload.Queues, workload.Queues, workload.Queues, workload.Strings, workload.Transactions}
 		}

@@ -112,7 +112,12 @@ func (c *conn) send(requests ...request) {
 	}
 }
 
-// isBareRead reports whether a call is a read that a gateway may run in parts, unless it is its pipeline's first.
+// isBare reports whether a call is a command that treats each of its keys by itself.
+func isBare(call *check.Event) bool {
+	return isBareRead(call) || call.Commands[0][0] == "MSET" || call.Commands[0][0] == "DEL"
+}
+
+// isBareRead reports whether it is a read, which is atomic even at format level 4 if it is its pipeline's first.
 func isBareRead(call *check.Event) bool {
 	return slices.Contains([]string{"MGET", "EXISTS", "TOUCH"}, call.Commands[0][0])
 }
@@ -137,6 +142,9 @@ func (c *conn) receive(idle bool) []check.Event {
 			call.Got, call.Idle = c.w.record.Now(), idle
 			if isBareRead(call) {
 				call.Atomic, nextIsAtomic = nextIsAtomic, false
+			}
+			if c.w.config.AtomicBare && isBare(call) {
+				call.Atomic = true
 			}
 			if c.w.config.Shared && call.Commands[0][0] == "CHANGES.READ" {
 				check.Condense(call.Reply, c.w.owns)

@@ -85,3 +85,25 @@ func (c *client) watchedAcross(conn *conn, g *group) {
 		conn.close() // it may still be watching
 	}
 }
+
+// runBundler sends pipelines that are mostly of bare commands, which a gateway then runs together.
+func (c *client) runBundler() {
+	defer c.hangUp()
+	w := c.w
+	for ; !w.stopping.Load(); w.sleep(4 * w.config.Pause) {
+		conn, g := c.gatewayConn(), w.group(w.random(w.config.Groups))
+		if conn.err != nil {
+			w.sleep(w.config.Backoff)
+			continue
+		}
+		var batch []request
+		for range 2 + w.random(4*w.config.Pipeline) {
+			batch = append(batch, c.acrossSlots())
+			if w.random(3) == 0 {
+				batch = append(batch, c.mixedRequest(g))
+			}
+		}
+		conn.send(batch...)
+		conn.receive(false)
+	}
+}

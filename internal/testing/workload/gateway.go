@@ -19,6 +19,11 @@ func (w *Workload) startGatewayClients() {
 		poller := w.newClient(fmt.Sprint("poller", i), patience)
 		poller.gateway = addr
 		w.clients.start(poller.runPoller)
+		if w.config.Crossings {
+			c := w.newClient(fmt.Sprint("bundler", i), patience)
+			c.gateway = addr
+			w.clients.start(c.runBundler)
+		}
 		if w.config.Sweeps {
 			c := w.newClient(fmt.Sprint("sweeper", i), patience)
 			c.gateway = addr

@@ -64,6 +64,8 @@ type Config struct {
 	// Sweeps adds clients that list, count and flush the keys amid such transactions, and give them short lifetimes.
 	// It needs a cluster that has no other keys, not even those of Messages.
 	Sweeps bool
+	// AtomicBare says that the format level is 5 or more throughout, so every bare command across slots is atomic.
+	AtomicBare bool
 	// OlderGateways says that some may be of v0.4.0, which runs a bare read across slots in parts.
 	OlderGateways bool
 	// Messages adds publishers and subscribers, on the nodes and at each gateway.

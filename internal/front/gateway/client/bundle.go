@@ -127,7 +127,7 @@ func (c *client) sendBundle() {
 	carrier := b.members[0]
 	home := carrier.Kind.Slot()
 	if len(b.members) > 1 {
-		home = c.worker.pool.Heat.Choose(b.crossing.Slots)
+		home = c.worker.pool.Heat.Choose(b.crossing.Slots, b.writes)
 		all := packed{buf: once.AppendCommand(make([]byte, 0, b.bytes+64), multiCommand), args: b.args + 4, verb: queue.VerbOf(b.writes)}
 		for _, r := range b.members {
 			all.buf = append(all.buf, r.Buf...)

@@ -190,7 +190,7 @@ func (c *client) doubtsOn(s *span.Span) bool {
 
 // cross starts a request as a crossing, or else drops it and writes an error.
 func (c *client) cross(r *queue.Request, x *queue.Crossing) {
-	home := c.worker.pool.Heat.Choose(x.Slots)
+	home := c.worker.pool.Heat.Choose(x.Slots, x.Bare && r.Writes())
 	c.worker.pool.Heat.Name(x.Slots)
 	r.Crossing, x.Account, x.Request = x, c.account, r
 	if r.Verb == once.Read && r.MayPublish {
@@ -265,7 +265,7 @@ func (c *client) crossingDestination(st *step, bytes int, writes bool) (*queue.Q
 		return nil, nil, admit.RequestBytes + bytes
 	}
 	w := c.worker
-	slot := w.pool.Heat.Choose(s.Slots)
+	slot := w.pool.Heat.Choose(s.Slots, writes && c.isBareCrossing(st))
 	home, weight := c.account.QueueFor(slot), w.pool.WeighCrossing(&s, admit.KindOf(slot, writes), bytes)
 	win, all, mailing := home.CrossingWindow(), c.account.WindowOfAll(), home.MailWindowFor(0, nil)
 	switch {

@@ -22,7 +22,7 @@ func (st *step) spreads() bool { return st.badKeys == command.ErrTextCrossSlot &
 
 // isBareCrossing reports whether a command is bare, and atomic whatever its size.
 func (c *client) isBareCrossing(st *step) bool {
-	return st.spreads() && !c.multi.Open() && c.mayCross() && c.account.Nodes.Level > format.Level5 // so never, until nodes share loans
+	return st.spreads() && !c.multi.Open() && c.mayCross() && c.account.Nodes.Level >= format.Level5
 }
 
 // mustSpread reports whether a bare command cannot be a crossing.

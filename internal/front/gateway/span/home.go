@@ -8,13 +8,16 @@ import (
 
 // A home locks none of its own keys, so a crossing's hottest slot is its home. If it has several hot slots, the others are
 // lent, and only one home's transactions can share those loans. So all gateways must choose alike, though their counts
-// differ: of the slots that are about as hot as the hottest, they take the first that the command names.
+// differ: of the slots that are about as hot as the hottest, they take the first that the command names. A bare
+// write's keys often come in no fixed order, so for that they take the lowest.
 
 const (
 	// coolAfter is how many namings halve the heat of all slots.
 	coolAfter = 4096
 	// ClaimedHeat is added to that of a slot which has asked to be the home.
 	ClaimedHeat = coolAfter
+	// leastHot is the heat below which no slot is contended. The lowest of those would only crowd the first partitions.
+	leastHot = 64
 )
 
 // Heat tells which slots a worker's crossings have lately named most.
@@ -42,10 +45,20 @@ func (h *Heat) Add(slot, amount int) {
 }
 
 // Choose returns the home among some slots.
-func (h *Heat) Choose(slots []int) int {
+func (h *Heat) Choose(slots []int, bareWrite bool) int {
 	var most uint16
 	for _, slot := range slots {
 		most = max(most, h.bySlot[slot])
 	}
-	return slots[slices.IndexFunc(slots, func(slot int) bool { return h.bySlot[slot] >= most-most/4 })]
+	isHot := func(slot int) bool { return h.bySlot[slot] >= most-most/4 }
+	home := slots[slices.IndexFunc(slots, isHot)]
+	if !bareWrite || most < leastHot {
+		return home
+	}
+	for _, slot := range slots {
+		if isHot(slot) {
+			home = min(home, slot)
+		}
+	}
+	return home
 }
