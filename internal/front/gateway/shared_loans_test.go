@@ -69,6 +69,15 @@ func (w *loanWorld) sale(client int, c *conn) {
 	}
 }
 
+// thirdKey returns one of the node that is neither the home's nor the lender's.
+func (w *loanWorld) thirdKey() string {
+	for i := 0; ; i++ {
+		if key := fmt.Sprint("third", i); w.active(key) != w.home && w.active(key) != w.lender {
+			return key
+		}
+	}
+}
+
 func (w *loanWorld) expectSales(n int) {
 	w.c.says("GET a", fmt.Sprintf(`$"%d"`, n), "GET "+w.far, fmt.Sprintf(`$"%d"`, n), "LLEN "+w.beside("list"), fmt.Sprint(":", n))
 }
@@ -116,31 +125,34 @@ func TestSharedLoansAreWholeWheneverANodeFails(t *testing.T) {
 // A large return waits for a thread, and the small ones behind it must not pass it.
 func TestALenderTakesSharedReturnsInTheOrderOfTheirCommits(t *testing.T) {
 	w := newLoanWorld(t)
-	w.slowSyncs(3 * ms)
-	w.threadDelay = 5 * ms
+	w.slowSyncs(10 * ms)
 	big := w.beside("big")
-	sold := w.rush(w.dialMany(8), 500*ms, w.sale)
-	script := "EVAL redis.call('set',KEYS[4],string.rep('x',100000))~redis.call('del',KEYS[4])~redis.call('incr',KEYS[1])~redis.call('incr',KEYS[2])~" +
-		"return~redis.call('rpush',KEYS[3],'x') 4 a " + w.far + " " + w.beside("list") + " " + big
-	large := w.rush(w.dialMany(1), 500*ms, func(_ int, c *conn) { c.finalReply(script) })
+	sold := w.rush(w.dialMany(16), time.Second, w.sale)
+	large := w.rush(w.dialMany(2), time.Second, func(_ int, c *conn) {
+		c.finalReply(inMulti("SET "+big+" "+strings.Repeat("x", 70_000), "DEL "+big, "INCR a", "INCR "+w.far, "RPUSH "+w.beside("list")+" x")...)
+	})
 	w.expectSales(sold() + large())
 }
 
 func TestASharedKeyClosesForThoseWhoWait(t *testing.T) {
 	w := newLoanWorld(t)
+	direct, id, third := w.atLender(), w.openAt(w.far), w.openAt(w.thirdKey())
 	w.slowSyncs(3 * ms)
 	conns := w.dialMany(16)
 	var sold []func() int
 	for i := range conns { // so that their loans never all end together
-		sold = append(sold, w.rush(conns[i:i+1], 2*time.Second, w.sale))
+		sold = append(sold, w.rush(conns[i:i+1], 3*time.Second, w.sale))
 		w.pass(1700 * time.Microsecond)
 	}
-	direct, id := w.atLender(), w.openAt(w.far)
 	for n := 1; n <= 8; n++ {
 		w.pass(50 * ms)
 		w.takesAtMost(60*ms, func() { direct.says("EXISTS "+w.far, ":1") })
 		w.pass(50 * ms)
 		w.takesAtMost(100*ms, func() { w.c.says("EXISTS a "+w.far, ":2") })
+		w.pass(50 * ms)
+		w.takesAtMost(100*ms, func() { w.c.says("EXISTS "+w.far+" a", ":2") })
+		w.pass(50 * ms)
+		w.takesAtMost(100*ms, func() { third.across(n, "SETNX "+w.far+" 0").expect(`*[:1 +done $":0\r\n"]`) })
 		w.pass(50 * ms)
 		w.takesAtMost(100*ms, func() { id.across(n, "MSETNX "+w.far+" 0 a 0").expect(`*[:1 +done $":0\r\n"]`) })
 	}
@@ -218,10 +230,7 @@ func TestRivalHomesEachShareTheirTurn(t *testing.T) {
 func TestSharedLoansCommitInAnyOrder(t *testing.T) {
 	w := newLoanWorld(t)
 	w.slowSyncs(ms)
-	var slow string
-	for i := 0; slow == "" || w.active(slow) == w.home || w.active(slow) == w.lender; i++ {
-		slow = fmt.Sprint("slow", i)
-	}
+	slow := w.thirdKey()
 	w.Slow(w.home, w.active(slow), 5*ms, 0)
 	sold := w.rush(w.dialMany(8), time.Second, w.sale)
 	late := w.rush(w.dialMany(4), time.Second, func(i int, c *conn) {
