@@ -78,6 +78,9 @@ func Run(family Family, seed uint64, trace io.Writer) Result {
 		s := newShape(r).withOtherTiming(r).withAge(seed).withReads(seed).withLoads(seed).withGateways(r)
 		s.crossings, s.queues, s.sweeps = true, family == Queues, family == Sweeps
 		s.ballast, s.bulky = s.ballast && !s.sweeps, family == Transactions && seed%4 == 3
+		if s.bulky { // whose records fill a piece, as ballast does
+			s.node.JournalBytes = max(s.node.JournalBytes, ballastJournalBytes)
+		}
 		err = runCluster(r, s, (*cluster).weatherStorm)
 	case Messages:
 		s := newShape(r).withLevel(seed).withOtherTiming(r).withGateways(r)
