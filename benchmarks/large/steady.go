@@ -3,18 +3,16 @@ package large
 // These figures are of a cluster that does nothing but take writes, and keep its files.
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
 
+	"example.com/baton/benchmarks/rig"
 	"example.com/baton/internal/cli/bench"
 	"example.com/baton/internal/cli/bench/load"
 	"example.com/baton/internal/cli/client"
@@ -39,7 +37,7 @@ func (s subject) output() (sum output, _ error) {
 			return sum, err
 		}
 		io, err := process.IO()
-		metrics, metricsErr := metricsOf(n)
+		metrics, metricsErr := rig.Baton{Cluster: s.Cluster}.Metrics(n)
 		if err := errors.Join(err, metricsErr); err != nil {
 			return sum, err
 		}
@@ -48,20 +46,6 @@ func (s subject) output() (sum output, _ error) {
 		sum.syncs += metrics["baton_sync_seconds_count"]
 	}
 	return sum, nil
-}
-
-func metricsOf(n *testcluster.Node) (map[string]float64, error) {
-	response, err := http.Get("http://" + n.HTTPAddr + "/metrics")
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	metrics, lines := map[string]float64{}, bufio.NewScanner(response.Body)
-	for lines.Scan() {
-		name, value, _ := strings.Cut(lines.Text(), " ")
-		metrics[name], _ = strconv.ParseFloat(value, 64)
-	}
-	return metrics, lines.Err()
 }
 
 // snapshotWatch sees snapshots by their files, which every release names alike.

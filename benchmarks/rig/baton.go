@@ -3,6 +3,7 @@ package rig
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"slices"
 	"strconv"
 
@@ -39,7 +40,7 @@ func (r *Rig) versions(suffix, cpus string, options testcluster.Options) (system
 			options := options
 			options.Binary, options.Dir = program, dir
 			c, err := testcluster.Start(ctx, options)
-			return Baton{Cluster: c}, err
+			return Baton{Cluster: c, tls: options.Login.TLS}, err
 		}})
 	}
 	return systems
@@ -48,6 +49,7 @@ func (r *Rig) versions(suffix, cpus string, options testcluster.Options) (system
 // Baton is the Cluster of a System that IsBaton.
 type Baton struct {
 	*testcluster.Cluster
+	tls     *tls.Config          // for its clients, or nil
 	gateway *testcluster.Gateway // that gets the load, or nil
 }
 

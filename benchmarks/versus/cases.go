@@ -13,6 +13,7 @@ type benchCase struct {
 	name      string
 	workload  bench.Workload
 	pipelined bool
+	depth     int // of a pipeline that is fixed
 	valueSize int // 0 for the usual
 	consumers int
 	// connections, if not 0, is fixed, and there is then no limit on latency.
@@ -62,6 +63,9 @@ func giveConnections(cases []benchCase, given map[string]int) error {
 	}
 	for i, c := range cases {
 		cases[i].connections = cmp.Or(given[c.name], c.connections, given["all"])
+		if cases[i].connections == 0 && *rate != 0 {
+			return fmt.Errorf("--rate needs --connections for %s", c.name)
+		}
 	}
 	return nil
 }
@@ -71,13 +75,14 @@ func (c benchCase) data() benchCase {
 	if w, ok := c.workload.(bench.KV); ok {
 		c.workload = bench.KV{Family: w.Family, Members: w.Members}
 	}
-	return benchCase{workload: c.workload, valueSize: c.valueSize, consumers: c.consumers}
+	return benchCase{workload: c.workload, depth: c.depth, valueSize: c.valueSize, consumers: c.consumers}
 }
 
 // config keeps the data's size about the same, whatever the size of a value.
 func (c benchCase) config(keys int) bench.Config {
 	cfg := bench.Defaults()
 	cfg.Workload, cfg.Keys, cfg.Consumers = c.workload, keys, c.consumers
+	cfg.Threads = *threads
 	if c.valueSize != 0 {
 		cfg.Keys, cfg.ValueSize = max(1, min(keys, keys*cfg.ValueSize/c.valueSize)), c.valueSize
 	}

@@ -86,6 +86,7 @@ func onCluster(ctx context.Context, r *rig.Rig, entries []*entry, length time.Du
 
 func (e *entry) run(ctx context.Context, c rig.Cluster, b *bench.Bench, shape load.Shape, length time.Duration) (*bench.Report, error) {
 	shape.Duration, shape.WaitAOF = length, e.system.WaitAOF
+	shape.Rate = *rate
 	shape.Warmup = max(length/5, time.Duration(shape.Connections)*200*time.Microsecond)
 	var used usage
 	var watching errgroup.Group
@@ -108,7 +109,7 @@ func (c benchCase) depths() []int {
 	if c.pipelined {
 		return *depths
 	}
-	return []int{1}
+	return []int{max(c.depth, 1)}
 }
 
 func (c benchCase) better(a, b *bench.Report) bool {
@@ -153,9 +154,28 @@ func (e *entry) speeds() []float64 {
 	return rig.Each(e.runs, func(r *bench.Report) float64 { return r.OpsPerSecond })
 }
 
+func (e *entry) median(figure func(*bench.Report) float64) float64 {
+	return rig.Median(rig.Each(e.runs, figure))
+}
+
+// microseconds returns the processor time for each operation, and the gateway's part of it.
+func (e *entry) microseconds() (all, gateway float64) {
+	return e.median(func(r *bench.Report) float64 { return 1e6 * e.used[r].cores / r.OpsPerSecond }),
+		e.median(func(r *bench.Report) float64 { return 1e6 * e.used[r].gateway / r.OpsPerSecond })
+}
+
+// perOperation returns the median of each counter, for one operation.
+func (e *entry) perOperation() counters {
+	return counters{
+		diskBytes: e.median(func(r *bench.Report) float64 { return e.used[r].diskBytes / float64(r.Ops) }),
+		switches:  e.median(func(r *bench.Report) float64 { return e.used[r].switches / float64(r.Ops) }),
+		syncs:     e.median(func(r *bench.Report) float64 { return e.used[r].syncs / float64(r.Ops) }),
+	}
+}
+
 // print gives e's row, with its speed as a ratio to the first system's.
 func (e *entry) print(first *entry) {
-	median := func(figure func(*bench.Report) float64) float64 { return rig.Median(rig.Each(e.runs, figure)) }
+	median, each := e.median, e.perOperation()
 	millis := func(figure func(*bench.Report) float64) string {
 		if median(figure) > 0 {
 			return fmt.Sprintf("%.2f", median(figure))
@@ -167,9 +187,13 @@ func (e *entry) print(first *entry) {
 	if missed := len(slices.DeleteFunc(slices.Clone(e.runs), within)); missed > 0 {
 		shown += fmt.Sprintf(" (over the limit in %d)", missed)
 	}
-	spent := fmt.Sprintf("%.2f", median(func(r *bench.Report) float64 { all, _ := e.used[r].microseconds(r.OpsPerSecond); return all }))
-	if part := median(func(r *bench.Report) float64 { _, part := e.used[r].microseconds(r.OpsPerSecond); return part }); part > 0 {
+	all, part := e.microseconds()
+	spent, syncs := fmt.Sprintf("%.2f", all), ""
+	if part > 0 {
 		spent += fmt.Sprintf(" (gateway %.2f)", part)
+	}
+	if e.system.IsBaton {
+		syncs = fmt.Sprintf("%.4f", each.syncs)
 	}
 	rig.Row(e.name, e.title(), shown, humanize.Comma(int64(slices.Min(e.speeds()))), humanize.Comma(int64(slices.Max(e.speeds()))),
 		fmt.Sprintf("%.2f", speed/rig.Median(first.speeds())),
@@ -178,6 +202,6 @@ func (e *entry) print(first *entry) {
 		millis(func(r *bench.Report) float64 { return r.Write.P99 }),
 		millis(func(r *bench.Report) float64 { return r.StreamLag.P99 }),
 		fmt.Sprintf("%.1f", median(func(r *bench.Report) float64 { return e.used[r].cores })), spent,
-		fmt.Sprintf("%.0f", median(func(r *bench.Report) float64 { return e.used[r].diskBytes / float64(r.Ops) })),
+		fmt.Sprintf("%.3f", each.switches), syncs, fmt.Sprintf("%.0f", each.diskBytes),
 		fmt.Sprintf("%.0f × %d", median(func(r *bench.Report) float64 { return float64(r.Connections) }), e.best.asked.Pipeline))
 }

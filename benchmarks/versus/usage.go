@@ -11,49 +11,89 @@ import (
 	"example.com/baton/benchmarks/rig"
 )
 
-// usage is what a system's servers took of the machine during a run.
+// usage is what a system's servers, and any gateway, took of the machine during a run.
 type usage struct {
-	cores     float64 // that they kept busy
-	gateway   float64 // the cores that their gateway kept busy, if they have one
-	diskBytes float64 // that they wrote
+	cores   float64 // that they all kept busy
+	gateway float64 // the gateway's part of those
+	counters
+}
+
+// counters only ever rise.
+type counters struct {
+	diskBytes float64
+	switches  float64 // of context, by choice or not
+	syncs     float64 // of Baton's journals
 }
 
 func watch(ctx context.Context, c rig.Cluster, length time.Duration) (usage, error) {
-	before, errBefore := diskBytes(c)
-	var used usage
+	before, errBefore := readCounters(c)
+	var nodes, gateway float64
 	var watching errgroup.Group
 	watching.Go(func() (err error) {
-		used.cores, err = rig.BusyCores(ctx, c, length)
+		nodes, err = rig.BusyCores(ctx, c, length)
 		return err
 	})
-	if b, ok := c.(rig.Baton); ok && b.Gateway() != nil {
-		watching.Go(func() (err error) {
-			used.gateway, err = rig.CoresOf(ctx, []int{b.Gateway().Pid()}, length)
-			return err
-		})
-	}
+	watching.Go(func() (err error) {
+		if pids := gatewayPids(c); pids != nil {
+			gateway, err = rig.CoresOf(ctx, pids, length)
+		}
+		return err
+	})
 	err := watching.Wait()
-	after, errAfter := diskBytes(c)
-	used.diskBytes = after - before
-	return used, errors.Join(errBefore, err, errAfter)
+	after, errAfter := readCounters(c)
+	rise := counters{after.diskBytes - before.diskBytes, after.switches - before.switches, after.syncs - before.syncs}
+	return usage{nodes + gateway, gateway, rise}, errors.Join(errBefore, err, errAfter)
 }
 
-// microseconds is the processor time for each of so many operations a second, and the gateway's part of it.
-func (u usage) microseconds(rate float64) (all, gateway float64) {
-	return 1e6 * (u.cores + u.gateway) / rate, 1e6 * u.gateway / rate
+func gatewayPids(c rig.Cluster) []int {
+	if b, ok := c.(rig.Baton); ok && b.Gateway() != nil {
+		return []int{b.Gateway().Pid()}
+	}
+	return nil
 }
 
-func diskBytes(c rig.Cluster) (sum float64, _ error) {
+func readCounters(c rig.Cluster) (sum counters, _ error) {
+	pids := gatewayPids(c)
 	for _, n := range c.Processes() {
-		process, err := procfs.NewProc(n.Pid())
-		if err != nil {
-			return 0, err
+		pids = append(pids, n.Pid())
+	}
+	for _, pid := range pids {
+		if err := sum.addProcess(pid); err != nil {
+			return sum, err
 		}
-		io, err := process.IO()
-		if err != nil {
-			return 0, err
+	}
+	if b, ok := c.(rig.Baton); ok {
+		for _, n := range b.Nodes() {
+			metrics, err := b.Metrics(n)
+			if err != nil {
+				return sum, err
+			}
+			sum.syncs += metrics["baton_sync_seconds_count"]
 		}
-		sum += float64(io.WriteBytes)
 	}
 	return sum, nil
+}
+
+func (c *counters) addProcess(pid int) error {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return err
+	}
+	io, err := process.IO()
+	if err != nil {
+		return err
+	}
+	c.diskBytes += float64(io.WriteBytes)
+	threads, err := procfs.AllThreads(pid) // a process's own status counts only its first thread's switches
+	if err != nil {
+		return err
+	}
+	for _, thread := range threads {
+		status, err := thread.NewStatus()
+		if err != nil {
+			return err
+		}
+		c.switches += float64(status.TotalCtxtSwitches())
+	}
+	return nil
 }

@@ -31,6 +31,8 @@ var (
 	durable     = flags.Bool("durable", true, "measure Valkey that syncs each write on three copies")
 	volatile    = flags.Bool("volatile", false, "also measure Valkey with no durability")
 	given       = flags.StringToInt("connections", nil, "connections for cases, as mixed=512,writes=256, in place of a search; all=N is for the rest")
+	rate        = flags.Float64("rate", 0, "offer so many operations a second, in place of all that the given connections can send")
+	threads     = flags.Int("threads", 0, "threads of the load (default: to suit its cores)")
 	backOff     = flags.Bool("back-off", false, "lower the given connections too, until a run is within the limit")
 	alone       = flags.StringArray("alone", nil, "cores for one Baton node, to measure in place of the clusters; repeat it to compare")
 	gateway     = flags.Int("gateway", 0, "also measure Baton through a gateway of so many workers, on cores of its own")
@@ -49,29 +51,28 @@ func Command() *cobra.Command {
 	return rig.Benchmark{Name: "versus", Short: "Find the highest load that Baton and Valkey each hold with p99 within 10 ms", Flags: flags, Nodes: 3, Valkey: true, Run: run}.Command()
 }
 
-func run(ctx context.Context, r *rig.Rig) error {
-	for name, value := range quickDefaults {
-		if *quick && !flags.Changed(name) {
-			if err := flags.Set(name, value); err != nil {
-				return err
-			}
+// setDefaults sets the flags that the command line has not.
+func setDefaults(flags *pflag.FlagSet, values map[string]string) error {
+	for name, value := range values {
+		if flags.Changed(name) {
+			continue
+		}
+		if err := flags.Set(name, value); err != nil {
+			return err
 		}
 	}
-	if *repeats < 1 || *steps < 1 || slices.Min(*depths) < 1 || slices.Min(*shards) < 1 {
-		return errors.New("repeats, steps, pipelines and shards must be positive")
+	return nil
+}
+
+func run(ctx context.Context, r *rig.Rig) error {
+	if *quick {
+		if err := setDefaults(flags, quickDefaults); err != nil {
+			return err
+		}
 	}
-	chosen, err := regexp.Compile("^(" + *pattern + ")$")
+	cases, err := chooseCases(allCases())
 	if err != nil {
 		return err
-	}
-	cases := slices.DeleteFunc(allCases(), func(c benchCase) bool {
-		if *pattern == "" {
-			return !*list && strings.HasPrefix(c.name, "wide-")
-		}
-		return !chosen.MatchString(c.name)
-	})
-	if len(cases) == 0 {
-		return fmt.Errorf("no case matches %q", *pattern)
 	}
 	if *list {
 		for _, c := range cases {
@@ -79,27 +80,55 @@ func run(ctx context.Context, r *rig.Rig) error {
 		}
 		return nil
 	}
+	_, err = tabulate(ctx, r, cases)
+	return err
+}
+
+func chooseCases(all []benchCase) ([]benchCase, error) {
+	chosen, err := regexp.Compile("^(" + *pattern + ")$")
+	if err != nil {
+		return nil, err
+	}
+	cases := slices.DeleteFunc(all, func(c benchCase) bool {
+		if *pattern == "" {
+			return !*list && strings.HasPrefix(c.name, "wide-")
+		}
+		return !chosen.MatchString(c.name)
+	})
+	if len(cases) == 0 {
+		return nil, fmt.Errorf("no case matches %q", *pattern)
+	}
+	return cases, nil
+}
+
+// tabulate measures some cases and prints their table. It returns the rows.
+func tabulate(ctx context.Context, r *rig.Rig, cases []benchCase) (rows []*entry, _ error) {
+	if *repeats < 1 || *steps < 1 || slices.Min(*depths) < 1 || slices.Min(*shards) < 1 {
+		return nil, errors.New("repeats, steps, pipelines and shards must be positive")
+	}
 	systems, err := chooseSystems(r)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := giveConnections(cases, *given); err != nil {
-		return err
+		return nil, err
 	}
 	fmt.Printf("%s Medians of %d runs of %v; times in ms.\n\n", r, *repeats, *duration)
-	rig.Header("Case", "System", "Ops/s", "Worst run", "Best run", "Ratio", "Read p99", "Write p50", "Write p99", "Lag p99", "Cores busy", "Processor µs an op", "Disk bytes an op", "Connections × pipeline")
+	rig.Header("Case", "System", "Ops/s", "Worst run", "Best run", "Ratio", "Read p99", "Write p50", "Write p99", "Lag p99", "Cores busy",
+		"Processor µs an op", "Context switches an op", "Syncs an op", "Disk bytes an op", "Connections × pipeline")
 	for _, group := range rig.Runs(cases, benchCase.data) {
 		table, err := compare(ctx, r, group, systems)
 		if err != nil {
-			return fmt.Errorf("%s: %w", group[0].name, err)
+			return nil, fmt.Errorf("%s: %w", group[0].name, err)
 		}
 		for _, entries := range table {
 			for _, e := range entries {
 				e.print(entries[0])
 			}
+			rows = append(rows, entries...)
 		}
 	}
-	return nil
+	return rows, nil
 }
 
 func chooseSystems(r *rig.Rig) (systems []rig.System, _ error) {
