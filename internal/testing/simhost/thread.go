@@ -61,6 +61,10 @@ func (t *thread) step() {
 	}
 	w.trace(t.id)
 	w.current = t
+	if w.Switching != nil {
+		w.Switching(p.machine)
+		defer w.Switching(p.machine)
+	}
 	_, alive := t.resume()
 	w.current = nil
 	if !alive {

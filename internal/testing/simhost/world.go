@@ -50,6 +50,8 @@ type World struct {
 	// block. It is then off the processor for up to MaxPreempt, and mostly far less.
 	Preempt    float64
 	MaxPreempt time.Duration
+	// Switching, if set, is called just before one of a machine's threads runs, and again when that has given way.
+	Switching func(*Machine)
 
 	seed       uint64
 	dice, rand *rand.Rand // the world's own, and its user's

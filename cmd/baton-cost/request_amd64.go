@@ -1,0 +1,4 @@
+package main
+
+//go:noescape
+func clientRequest(request *[6]uint64)
