@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 
 	"example.com/baton/internal/front/command"
@@ -27,6 +28,8 @@ const (
 	bundleArgs, bundleBytes = 4 << 10, 1 << 20
 	// maxPlainRun is how many commands on one slot may join in a row. More than that are quicker in their own queues.
 	maxPlainRun = 64
+	// sharedWidth is how many partitions a worker's bundles may have together, but each may have leastWidth.
+	sharedWidth, leastWidth = 1024, 16
 )
 
 // bundle is some consecutive commands of one client.
@@ -74,7 +77,15 @@ func (c *client) mayJoin(st *step) bool {
 		return false
 	}
 	s, why := c.spanOf(st)
-	return why == "" && !c.account.AnySilent(&s)
+	return why == "" && !c.account.AnySilent(&s) && c.hasWidthFor(&s)
+}
+
+// hasWidthFor reports whether the open bundle may grow by a command's partitions. Wide bundles mostly want some of each
+// other's keys, and then run one at a time. So the more crossings are under way, the narrower each is.
+func (c *client) hasWidthFor(s *span.Span) bool {
+	x, all := c.bundle.crossing, c.account.WindowOfAll()
+	width := max(sharedWidth/(1+all.Count+all.Waiting), leastWidth)
+	return len(x.Partitions) < width || !slices.ContainsFunc(s.Partitions, func(p int) bool { return !x.Has(p) })
 }
 
 // leadsBundle reports whether others may join a bare command. One that needs a partition which is out
