@@ -32,6 +32,18 @@ var _ = area([]bug{
 		edits: []edit{{"front/across/home.go", "if len(reply) > 0 && reply[0] == rehomeMark {", "if _, mailed := t.gate().Receipt(); !mailed && len(reply) > 0 && reply[0] == rehomeMark {"}},
 	},
 	{
+		name: "bare-write-runs-in-parts", test: "front/gateway.TestABareWriteIsAtomic", family: "transactions", symptom: "P10 serial|P10 whole",
+		edits: []edit{{"front/gateway/client/spread.go", "return st.spreads() && !c.multi.Open()", "return st.spreads() && !st.spec.Write && !c.multi.Open()"}},
+	},
+	{
+		name: "bundle-forgets-its-members-partitions", family: "transactions", symptom: "P6 pipeline|P6 linearizable",
+		edits: []edit{{"front/gateway/client/bundle.go", "b.crossing.Merge(&s)", ""}},
+	},
+	{
+		name: "bundle-member-passes-a-command", family: "transactions", symptom: "P6 pipeline|P6 linearizable",
+		edits: []edit{{"front/gateway/client/crossing.go", "crosses := st.joins || c.crosses(st)", "crosses := !st.joins && c.crosses(st)"}},
+	},
+	{
 		name: "stream-misnames-a-lenders-part", family: "transactions", symptom: "P10 parts",
 		edits: []edit{{"front/feed/parts.go", "ended.Attempt.ID, ended.Changed", "uint64(ended.Commit), ended.Changed"}},
 	},

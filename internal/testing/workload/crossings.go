@@ -2,6 +2,7 @@ package workload
 
 import (
 	"slices"
+	"time"
 
 	"example.com/baton/internal/testing/check"
 )
@@ -29,11 +30,7 @@ func (c *client) crossing(g *group) request {
 	case luck == 0 && slices.Contains(w.config.Families, Sets):
 		return plain("SMOVE", g.key(set), groups[1].key(set), g.recall(w, w.random(recentMarks)))
 	case luck < 3:
-		mark := c.marked(theMark).mark
-		r := plain("EVALSHA", check.ScriptHash(check.ScriptExchange), "2", g.key(register), groups[1].key(text),
-			check.PartMark(mark, 0), check.PartMark(mark, 1))
-		r.mark = mark
-		return r
+		return c.exchangeAcross(g, groups[1])
 	}
 	return c.transactionAcross(groups, w.random(4) > 0)
 }
@@ -106,4 +103,51 @@ func (c *client) runBundler() {
 		conn.send(batch...)
 		conn.receive(false)
 	}
+}
+
+// rushers is how many clients of each gateway join in a rush, and rushLength is how many calls each then makes.
+const rushers, rushLength = 3, 4
+
+// runRusher writes the same keys of a few groups as all other rushers, and at the same moments. So their transactions
+// have one home, and share their loans.
+func (c *client) runRusher() {
+	defer c.hangUp()
+	w := c.w
+	for period := int64(12 * w.config.Pause); !w.stopping.Load(); {
+		w.host.Sleep(time.Duration(period - w.record.Now()%period))
+		lanes := w.config.Groups - w.config.Databases*lanesPerDatabase
+		first := int(w.record.Now() / period)
+		var groups []*group
+		for i := range min(3, lanes) {
+			groups = append(groups, w.group((first+i)%lanes))
+		}
+		conn := c.gatewayConn()
+		for i := 0; i < rushLength && conn.err == nil && len(groups) > 1; i++ {
+			conn.send(c.rushOn(groups[:2+w.random(len(groups)-1)]))
+			conn.receive(false)
+		}
+	}
+}
+
+// rushOn returns a transaction whose replies show every earlier one on the same keys.
+func (c *client) rushOn(groups []*group) request {
+	if c.w.random(3) == 0 {
+		return c.exchangeAcross(groups[0], groups[1])
+	}
+	mark := c.marked(theMark).mark
+	var commands [][]string
+	for i, g := range groups {
+		commands = append(commands, []string{"INCR", g.key(counter)}, []string{"APPEND", g.key(text), check.PartMark(mark, i)})
+	}
+	r := c.transaction(commands...)
+	r.mark = mark
+	return r
+}
+
+func (c *client) exchangeAcross(g, other *group) request {
+	mark := c.marked(theMark).mark
+	r := plain("EVALSHA", check.ScriptHash(check.ScriptExchange), "2", g.key(register), other.key(text),
+		check.PartMark(mark, 0), check.PartMark(mark, 1))
+	r.mark = mark
+	return r
 }

@@ -23,6 +23,11 @@ func (w *Workload) startGatewayClients() {
 			c := w.newClient(fmt.Sprint("bundler", i), patience)
 			c.gateway = addr
 			w.clients.start(c.runBundler)
+			for j := range rushers {
+				c := w.newClient(fmt.Sprint("rusher", i*rushers+j), patience)
+				c.gateway = addr
+				w.clients.start(c.runRusher)
+			}
 		}
 		if w.config.Sweeps {
 			c := w.newClient(fmt.Sprint("sweeper", i), patience)
