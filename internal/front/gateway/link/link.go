@@ -277,7 +277,8 @@ func (l *Link) finish() {
 }
 
 func (l *Link) mindSilence(now host.Instant) {
-	if l.QuietSince == 0 && l.Up && l.Flying+l.Waiters == 0 {
+	owes := !l.Up || l.version == 0 || l.Flying+l.Waiters > 0 // a map is owed too
+	if l.QuietSince == 0 && !owes {
 		return
 	}
 	if l.QuietSince == 0 {
