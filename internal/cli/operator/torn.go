@@ -59,10 +59,10 @@ func (k keptLogs) tears(p int, log history.Ties) (all []tear) {
 			continue
 		}
 		debt := r.Debt(tied.Index)
-		for _, share := range debt.Shares {
+		for _, share := range debt.Vital() {
 			// A debt that is not settled yet is paid again, if its loan is still there.
 			unpaid := slices.Contains(k[int(share.Lender)].Open, share.Loan) && !slices.Contains(log.Open, debt.Index)
-			if len(share.Changes) > 0 && len(debt.Changed()) > 1 && (unpaid || k.lacks(share.Lender, share.Loan, share.Epoch)) {
+			if unpaid || k.lacks(share.Lender, share.Loan, share.Epoch) {
 				all = append(all, tear{r.TimeMs(), p, int(share.Lender), firstKey(share.Changes), ""})
 			}
 		}
@@ -92,8 +92,8 @@ func (a arrears) add(k keptLogs, p int, log history.Ties) {
 			continue
 		}
 		debt := tied.Record.Debt(tied.Index)
-		for _, share := range debt.Shares {
-			if len(share.Changes) > 0 && len(debt.Changed()) > 1 && !k.lacks(share.Lender, share.Loan, share.Epoch) {
+		for _, share := range debt.Vital() {
+			if !k.lacks(share.Lender, share.Loan, share.Epoch) {
 				a[loanName{share.Lender, share.Loan}] = arrear{tear{debt.TimeMs, p, int(share.Lender), firstKey(share.Changes), ""}, debt.Attempt}
 			}
 		}

@@ -65,7 +65,11 @@ func (o *Office) repay(c *partition.Copy, epoch record.Epoch, debt record.Debt) 
 		c.Loans().Revisit(epoch, func(d *ledger.Desk) { recovered = d.Recovery != debt.Attempt.Recovery })
 	}
 	for _, s := range debt.Shares {
-		message := encodeReturn(s.Epoch, &record.Return{Attempt: debt.Attempt, Loan: s.Loan, Commit: debt.Index, Changed: changed}, s.Changes, c.ToldUs())
+		back := record.Return{Attempt: debt.Attempt, Loan: s.Loan, Commit: debt.Index}
+		if len(s.Changes) > 0 { // only a part needs the list, which may be long
+			back.Changed = changed
+		}
+		message := encodeReturn(s.Epoch, &back, s.Changes, c.ToldUs())
 		if s.Shared {
 			message = order{s.After, recovered}.append(message)
 		}

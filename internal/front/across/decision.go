@@ -2,6 +2,7 @@ package across
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 
@@ -193,7 +194,7 @@ func (d *decision) runWithLoans(t *partition.Txn, steps func() ([]int, error)) (
 	if err != nil || d.reads() {
 		return err
 	}
-	debt, bytes := record.Debt{Attempt: a.Attempt, Shares: make([]record.Share, len(a.loans))}, 0
+	debt := record.Debt{Attempt: a.Attempt, Shares: make([]record.Share, len(a.loans))}
 	for i := range a.loans {
 		b := &a.loans[i]
 		trial := b.trial(tx.Now())
@@ -208,11 +209,29 @@ func (d *decision) runWithLoans(t *partition.Txn, steps func() ([]int, error)) (
 			return errors.New(command.ErrTextNoKey)
 		}
 		debt.Shares[i] = record.Share{Lender: b.partition, Recovery: b.recovery, Epoch: b.loan.Epoch, Loan: b.loan.Index, Changes: changes, Shared: b.isShared(), After: b.after}
-		bytes += len(changes)
 	}
-	if bytes > maxBytes {
-		return errTooLarge
+	if err := checkDebt(&debt); err != nil {
+		return err
 	}
 	t.Tie(debt.Tie())
+	return nil
+}
+
+// maxChanged bounds the partitions that a transaction changes, its home counted among them. Each logs the list of all, so the cost is its square.
+const maxChanged = 4096
+
+var errTooWide = fmt.Errorf("ERR a transaction may change keys in at most %d partitions", maxChanged)
+
+func checkDebt(d *record.Debt) error {
+	bytes, changed := 0, 0
+	for _, s := range d.Shares {
+		bytes, changed = bytes+len(s.Changes), changed+min(len(s.Changes), 1)
+	}
+	switch {
+	case bytes > maxBytes:
+		return errTooLarge
+	case changed >= maxChanged:
+		return errTooWide
+	}
 	return nil
 }

@@ -17,15 +17,20 @@ type Need struct {
 	TimeMs   int64 // of the record that has the need
 }
 
-// Needs returns the loans that the debt changes keys through, unless it changes only one partition.
-func (d *Debt) Needs() (all []Need) {
-	for _, s := range d.Shares {
-		if len(s.Changes) > 0 {
-			all = append(all, Need{Partition: s.Lender, Recovery: s.Recovery, Epoch: s.Epoch, Index: s.Loan, TimeMs: d.TimeMs})
-		}
-	}
-	if len(all) == 1 && !d.HomeChanged {
+// Vital returns the shares without which a transaction may be torn. The only part of one is no such share, unless its
+// loan is shared: the changes of the next transaction may build on it.
+func (d *Debt) Vital() []Share {
+	vital := slices.DeleteFunc(slices.Clone(d.Shares), func(s Share) bool { return len(s.Changes) == 0 })
+	if len(vital) == 1 && !d.HomeChanged && !vital[0].Shared {
 		return nil
+	}
+	return vital
+}
+
+// Needs returns the loans of the vital shares.
+func (d *Debt) Needs() (all []Need) {
+	for _, s := range d.Vital() {
+		all = append(all, Need{Partition: s.Lender, Recovery: s.Recovery, Epoch: s.Epoch, Index: s.Loan, TimeMs: d.TimeMs})
 	}
 	return all
 }

@@ -66,3 +66,14 @@ func TestANeedIsNotHiddenByThatOfARecoveryWithAHigherID(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestATransactionsOnlyPartIsNeededIfItsLoanIsShared(t *testing.T) {
+	d := Debt{Shares: []Share{{Lender: 1, Shared: true}, {Lender: 2, Loan: 7, Changes: []byte{1}}}}
+	if got := d.Needs(); got != nil {
+		t.Errorf("with a loan of its own it needs %+v", got)
+	}
+	d.Shares[1].Shared = true
+	if got := d.Needs(); len(got) != 1 || got[0].Index != 7 {
+		t.Errorf("with a shared loan it needs %+v", got)
+	}
+}
