@@ -28,6 +28,7 @@
 //	sharing.go         how those of one home share their loans instead
 //	message.go         what nodes say to each other; calls.go and wire.go carry it
 //	delays.go          what becomes of one that meets a long script
+//	rounds.go          how their jobs share a worker's time
 //	runner.go          runs one of those operations
 //
 // Package ledger has the state, and journal/transactions.md the designs that lost.
@@ -59,6 +60,7 @@ type Office struct {
 	lastTag uint64
 	news    *loop.Task
 	clerk   clerk
+	rounds  rounds
 
 	// These count the attempts that have ended. One that meets a failover counts as dropped, whatever became of it.
 	Committed, Dropped atomic.Uint64
@@ -68,6 +70,7 @@ type Office struct {
 func NewOffice(env *exec.Env, w *exec.Worker, lead *AgeLead) *Office {
 	o := &Office{env: env, worker: w, lead: lead, wires: map[partmap.NodeID]*wire{}, resting: map[*loop.Task]uint64{}, looks: map[lookName]*looking{}}
 	o.news = w.NewTask(o.followMap)
+	o.rounds.task = w.NewTask(o.rounds.beginTurn)
 	o.clerk.init(o)
 	return o
 }

@@ -112,6 +112,9 @@ func (r *runner) waits(until host.Instant) bool {
 
 // perform runs a job, and then takes a step. The verdict is Go by then if the job has ended, and its reply is in Out.
 func (r *runner) perform(j *exec.Job, due host.Instant, then step) {
+	if r.awaitRound(j, func() { r.perform(j, due, then) }) {
+		return
+	}
 	r.clearOutput()
 	r.due, r.Op.Since = due, r.Request.Now
 	r.ContinueWith(func() bool { return r.Retry(j) })
@@ -125,6 +128,9 @@ func (r *runner) Retry(j *exec.Job) (done bool) {
 	}
 	if r.verdict = (partition.Verdict{Outcome: partition.Down}); !r.Env.Shut.Load() {
 		r.verdict = r.Attempt(j, r.copy)
+	}
+	if _, atHome := j.Part.(*decision); atHome {
+		r.office.rounds.spend(r.Host.Now().Sub(r.Request.Now))
 	}
 	if r.Busy && r.whileBusy != nil {
 		r.whileBusy()

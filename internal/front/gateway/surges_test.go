@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/testing/known"
 )
 
 func TestASurgeOverManyPartitionsLeavesNoWriteInDoubt(t *testing.T) {
@@ -64,4 +65,46 @@ func TestALongCommandThatCannotBeCancelledLeavesNoTransactionInDoubt(t *testing.
 			b.check()
 		})
 	}
+}
+
+func TestASurgeOfScriptsOnAWorkerLeavesNoTransactionInDoubt(t *testing.T) {
+	t.Parallel()
+	const script = "EVAL for~i=1,5000~do~end~redis.call('SRANDMEMBER',KEYS[1])~return~redis.call('INCR',KEYS[2]) 2 {a}set {b}cart"
+	for _, takes := range []time.Duration{2 * ms, 5 * ms, 15 * ms} {
+		t.Run(takes.String(), func(t *testing.T) {
+			w := newWorld(t, gateway.Config{RefuseAfter: gateway.DefaultRefuseAfter})
+			w.dial().says("SADD {a}set x y", ":2")
+			crowd, replies := make([]*conn, 1000), map[string]int{}
+			for i := range crowd {
+				crowd[i] = w.dial()
+			}
+			w.dawdleEach = takes
+			for i, c := range crowd {
+				c.send(fmt.Sprint(script, i))
+			}
+			for _, c := range crowd {
+				code, _, _ := strings.Cut(c.next().String(), " ")
+				replies[code]++
+			}
+			if served := replies[":1"]; served < int(gateway.DefaultTimeout/takes/3) || served+replies["-UNAVAILABLE"] != len(crowd) {
+				t.Errorf("they got %v", replies)
+			}
+		})
+	}
+}
+
+func TestKnownIssueAWriteThatStartsLateBehindAYoungScriptIsInDoubt(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	c, direct := w.dial().says("SET {a}n 0", "+OK"), w.dialer("a")()
+	active := w.active("a")
+	direct.runLongScript(1550 * ms)
+	c.send("GET {a}n", "INCR {a}n")
+	w.pass(1545 * ms)
+	w.Slow(active, w.front, 20*ms, 0) // so that the next script begins between the read and the write
+	direct.expect(":1")
+	w.pass(5 * ms)
+	w.dawdle = time.Second
+	direct.send(longScript)
+	reply := c.expect(`$"0"`).next().String()
+	known.Issue(t, strings.HasPrefix(reply, "-UNKNOWN"), "INCR got %s", reply)
 }

@@ -1,0 +1,13 @@
+# A write that started late behind a young script got `UNKNOWN`
+
+**Found by** an independent tester of the core (a model).
+
+**How it showed.** Scripts of 1.5 s followed each other in a partition. With no fault, 4 to 12 of 400 clients that pipelined `GET` and `INCR` got `UNKNOWN`.
+
+**Cause.** The read waited for one script, so the write started with as little as 180 ms left. Its node kept it until the next script was 400 ms old.
+
+**Tried, and undone.** A node handed back any request that had waited 100 ms for another command, however young that was. The write was then refused. But tests such as `TestAWriteThatRanBeforeALongScriptGetsItsReplyMeanwhile` failed, since commands that are served today got `UNAVAILABLE Overloaded`.
+
+**Left to try.** The gateway could take a plain write back shortly before its timeout, as it does a transaction across partitions.
+
+**Still open.** `TestKnownIssueAWriteThatStartsLateBehindAYoungScriptIsInDoubt` shows it.
