@@ -17,8 +17,16 @@ type Crossing struct {
 	InDoubt   bool     // it has been given up on, and may still run
 	Rehomed   bool
 	TakenBack bool // or that has been tried
+	expiring  bool // it has had due fields to expire since it was last taken back
 	crowded   bool // it began in an overload
 	weight    int  // in the window of all, while it counts there
+}
+
+// noteExpiring accepts nil.
+func (x *Crossing) noteExpiring() {
+	if x != nil {
+		x.expiring = true
+	}
 }
 
 // Over reports that it can no longer run.

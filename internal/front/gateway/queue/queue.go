@@ -317,6 +317,7 @@ func (q *Queue) take(a *once.Answer) {
 		switch string(a.Bytes) {
 		case once.Expiring:
 			q.renewTimeout()
+			r.Crossing.noteExpiring()
 			fallthrough
 		case once.Busy:
 			q.noteSetback(causeSlowCommand)
