@@ -18,7 +18,7 @@ func TestARecoveryFindsTheTransactionsThatItTears(t *testing.T) {
 		return (&record.Debt{Shares: []record.Share{{Lender: 1, Epoch: epoch, Loan: loan, Changes: changes}}}).Tie()
 	}
 	back := func(commit record.Index, changed ...record.PartitionID) record.Tie {
-		return (&record.Return{Attempt: record.Attempt{Home: 1, Epoch: 3}, Commit: commit, Changed: changed}).Tie()
+		return (&record.Return{Attempt: record.Attempt{Home: 1, Epoch: 3}, Commit: commit, Changed: record.PartitionsOf(changed)}).Tie()
 	}
 	kept := keptLogs{1: {Last: 10, Epoch: 3, Open: []record.Index{8}}}
 	for name, c := range map[string]struct {

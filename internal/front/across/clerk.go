@@ -60,7 +60,7 @@ func (k *clerk) review(copies []*partition.Copy) []*partition.Copy {
 
 // repay sends each lender its share of a saved debt, for as long as the copy is the active of an epoch.
 func (o *Office) repay(c *partition.Copy, epoch record.Epoch, debt record.Debt) {
-	left, changed, recovered := len(debt.Shares), debt.Changed(), false
+	left, changed, recovered := len(debt.Shares), record.PartitionsOf(debt.Changed()), false
 	if debt.IsShared() {
 		c.Loans().Revisit(epoch, func(d *ledger.Desk) { recovered = d.Recovery != debt.Attempt.Recovery })
 	}

@@ -24,7 +24,7 @@ func partOf(r record.Record) (id uint64, changed []record.PartitionID) {
 		id, changed = debt.Attempt.ID, debt.Changed()
 	case record.Returns:
 		ended := tie.Return()
-		id, changed = ended.Attempt.ID, ended.Changed
+		id, changed = ended.Attempt.ID, ended.Changed.All()
 	}
 	if len(changed) < 2 {
 		return 0, nil

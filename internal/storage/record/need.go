@@ -37,7 +37,7 @@ func (d *Debt) Needs() (all []Need) {
 
 // Needs returns the commit, if the return's record changes keys and another partition's does too.
 func (r *Return) Needs(in Record) []Need {
-	if r.Commit == 0 || len(in.Body()) == 0 || len(r.Changed) < 2 {
+	if r.Commit == 0 || len(in.Body()) == 0 || !r.Changed.areSeveral() {
 		return nil
 	}
 	return []Need{{Partition: r.Attempt.Home, Recovery: r.Attempt.Recovery, Epoch: r.Attempt.Epoch, Index: r.Commit, TimeMs: in.TimeMs()}}

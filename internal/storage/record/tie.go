@@ -107,8 +107,33 @@ func (d *Debt) Changed() (all []PartitionID) {
 type Return struct {
 	Attempt Attempt
 	Loan    Index
-	Commit  Index         // in the home's log, or 0 if the loan was void
-	Changed []PartitionID // as Debt.Changed gives them
+	Commit  Index      // in the home's log, or 0 if the loan was void
+	Changed Partitions // as Debt.Changed gives them
+}
+
+// Partitions is a list of uvarints. It may have thousands, in each of as many records, and few readers want it.
+type Partitions []byte
+
+// PartitionsOf encodes some.
+func PartitionsOf(all []PartitionID) (ps Partitions) {
+	for _, p := range all {
+		ps = AppendNumbers(ps, uint64(p))
+	}
+	return ps
+}
+
+// All decodes them.
+func (ps Partitions) All() (all []PartitionID) {
+	for f := (Fields{Rest: ps}); len(f.Rest) > 0; {
+		all = append(all, PartitionID(f.Number()))
+	}
+	return all
+}
+
+func (ps Partitions) areSeveral() bool {
+	f := Fields{Rest: ps}
+	f.Number()
+	return len(f.Rest) > 0
 }
 
 // Tie is one encoded: its role, and then uvarints and elements.
@@ -169,10 +194,7 @@ func (d *Debt) Tie() Tie {
 // Tie encodes the return.
 func (r *Return) Tie() Tie {
 	b := AppendNumbers(r.Attempt.Append(startTie(Returns)), uint64(r.Loan), uint64(r.Commit))
-	for _, p := range r.Changed {
-		b = AppendNumbers(b, uint64(p))
-	}
-	return b
+	return append(b, r.Changed...)
 }
 
 // Settlement returns the tie that settles the debts of some commits, which must be in order.
@@ -220,13 +242,15 @@ func (f *Fields) debt(shared bool) Debt {
 	return d
 }
 
-// Return decodes a tie that Returns.
+// Return decodes a tie that Returns, and shares its memory.
 func (t Tie) Return() Return { return (&Fields{Rest: t[1:]}).loanReturn() }
 
 func (f *Fields) loanReturn() Return {
 	r := Return{Attempt: f.Attempt(), Loan: Index(f.Number()), Commit: Index(f.Number())}
-	for len(f.Rest) > 0 {
-		r.Changed = append(r.Changed, PartitionID(f.Number()))
+	if n := len(f.Rest); n > 0 && f.Rest[n-1] >= 0x80 { // its last number is cut short
+		f.Err = ErrMalformed
+	} else if n > 0 {
+		r.Changed = f.Rest
 	}
 	return r
 }

@@ -23,8 +23,8 @@ func TestALedgerFollowsTies(t *testing.T) {
 		{Lender: 7, Epoch: 1, Loan: 30, Recovery: 6},
 		{Lender: 1, Epoch: 1, Loan: 31, Changes: changes, Shared: true, After: LoanName{Attempt: 8, Index: 29}},
 	}}
-	back := Return{Attempt: attempt, Loan: 1, Commit: 2, Changed: []PartitionID{1, 4}}
-	if got := debt.Changed(); !reflect.DeepEqual(got, back.Changed) || !reflect.DeepEqual(back.Tie().Return(), back) {
+	back := Return{Attempt: attempt, Loan: 1, Commit: 2, Changed: PartitionsOf([]PartitionID{1, 4})}
+	if got := debt.Changed(); !reflect.DeepEqual(got, back.Changed.All()) || !reflect.DeepEqual(back.Tie().Return(), back) {
 		t.Fatalf("changed %v, return %v", got, back.Tie().Return())
 	}
 	needs := Needs{{Partition: 1, Epoch: 1, Index: 31, TimeMs: 77}, {Partition: 4, Epoch: 2, Index: 2, TimeMs: 77}}
@@ -52,7 +52,7 @@ func TestALedgerFollowsTies(t *testing.T) {
 
 func TestABrokenTieIsMalformed(t *testing.T) {
 	whole := (&Loan{Keys: [][]byte{[]byte("key")}}).Tie()
-	for _, tie := range []Tie{{}, {9}, {byte(Returns)}, whole[:len(whole)-1]} {
+	for _, tie := range []Tie{{}, {9}, {byte(Returns)}, append(new(Return).Tie(), 0x80), whole[:len(whole)-1]} {
 		if _, err := Run(tied(tie, nil)).Check(); err == nil {
 			t.Errorf("%v passed", tie)
 		}
