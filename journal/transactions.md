@@ -50,7 +50,7 @@ So they move only by what the clocks surely differ: the lender's time at the loa
 
 ## Two hot keys
 
-A key that is lent serves one transaction in two syncs: about 1,000 a second on four busy cores. At first the end of each loan woke all its borrowers. The lender's processor time for each transaction was 470 µs with 100 waiting, and 1,040 µs with 512.
+Before [loans were shared](shared-loans.md), a key that is lent served one transaction in two syncs: about 1,000 a second on four busy cores. At first the end of each loan woke all its borrowers. The lender's processor time for each transaction was 470 µs with 100 waiting, and 1,040 µs with 512.
 Now they stand in line by age, and only the first is woken. On a busier machine it was then 790 µs with one, and 890 µs with 100 or 512. So it no longer grows, but no gain in rate was shown.
 
 ## Limits that remain

@@ -1,4 +1,4 @@
-# Under steady contention, few transactions across partitions commit (open)
+# Under steady contention, few transactions across partitions commit
 
 **Found by** an independent tester of the core (a model).
 
@@ -16,4 +16,6 @@
 
 The second ends the collapse, also at 30 ms, where 48 clients got 10.2. But it refused one of the 6 clients' 22 transactions, which the unchanged build did not, and the window is shared with transactions on other keys. There was no time to trace that or to run the simulator, so it is left out.
 
-**Test.** `TestKnownIssueSteadyContentionLetsFewTransactionsCommit`.
+**Fix.** [Shared loans](../shared-loans.md), from format level 5. A lent value that is too large to share still has the bug.
+
+**Test.** `TestSteadyContentionOnSlowDisksLetsAllTransactionsCommit`. All 300 commit, with syncs of 60 ms.
