@@ -146,6 +146,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [stream-guided-checking](stream-guided-checking.md): Checking commands and streams in one search for a linearizable order
 - [checking-gateways](checking-gateways.md): Extending that check to gateways
 - [checking-transactions](checking-transactions.md): Extending it to transactions across partitions, with a graph in place of a search
+- [checking-the-plain-path](checking-the-plain-path.md): Why dense load alone missed bugs in a link's gates, and what catches them
 - [online-checking](online-checking.md): Checking every answer at millions of operations a second
 - [stock-clients](stock-clients.md): Checking that no stock client notices a fault
 - [vote-model](vote-model.md): Searching a model of the rule for restarted voters
@@ -157,6 +158,7 @@ An entry tells of the code as it was then, so some name packages that have since
 
 ## Measuring
 
+- [counting-instructions](counting-instructions.md): A meter that noise cannot move, and e4f9a9eb's counts
 - [slowest-request](slowest-request.md): Timing the slowest request of a whole load through a failure
 - [timing-outages](timing-outages.md): Timing a partition's outage from outside
 - [fleet](fleet.md): What runs on 60 and 1,000 nodes taught
