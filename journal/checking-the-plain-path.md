@@ -38,3 +38,5 @@ A recount walks whole lists, so it is spaced out to 32 items for each round on a
 
 `TestRefusalsKeepTheirPlacesAmongAPipelinesReplies` was thought to need the race detector's slowness. It needed the simulator's preemption, which only builds that check locks have.
 It now lets the gateway run for 5 µs in every 500, and refuses after 4 ms in place of 50 µs. Pauses of 20 µs passed too, but filled the windows first, and never reached the refusals that wait behind other replies. With the old 50 µs it passed in only one kind of build.
+
+`TestOneUsersPatternsKeepNoOthersMessageWaitingAtANode` had the same need, and now rations its node in the same way. It keeps its limit of 2 ms, and gets 0.2 ms without the fix that it guards.

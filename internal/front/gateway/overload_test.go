@@ -228,14 +228,8 @@ func TestRefusalsKeepTheirPlacesAmongAPipelinesReplies(t *testing.T) {
 		}
 	}
 	w.pass(5 * ms)
-	w.Preempt = 0   // which only some builds heed
-	for range 400 { // with a sliver of a core it falls behind, however quick its code is
-		w.front.Process().Resume()
-		w.pass(5 * time.Microsecond)
-		w.front.Process().Pause()
-		w.pass(ms / 2)
-	}
-	w.front.Process().Resume()
+	w.ration(w.front.Process(), 5*time.Microsecond, ms/2, 400) // so that it falls behind, however quick its code is
+	w.pass(200 * ms)
 	refused := 0
 	for i, c := range conns {
 		served := 0

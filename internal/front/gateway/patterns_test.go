@@ -78,7 +78,9 @@ func TestOneUsersPatternsKeepNoOthersMessageWaitingAtANode(t *testing.T) {
 		greedy.next()
 	}
 	writes := slices.Repeat([]string{"SET a:{x}" + strings.Repeat("x", 60<<10) + ":p7: 1"}, events)
-	dial().says("AUTH root pw", "+OK").send(append(writes, "PUBLISH b:{x} 1")...)
+	root := dial().says("AUTH root pw", "+OK")
+	w.ration(w.active("x").Process(), 5*time.Microsecond, 20*time.Microsecond, 2000) // so that its turns at matching take time
+	root.send(append(writes, "PUBLISH b:{x} 1")...)
 	modest.expect(message("b:{x}", 1))
 	heardAt := w.Now()
 	for range events {

@@ -268,3 +268,14 @@ func shop() func() auth.Users {
 	users := must(auth.ParseUsers("shop data pohs\nindexer streams rexedni\nroot all toor"))
 	return func() auth.Users { return users }
 }
+
+// ration lets a process run and pauses it, so many times in turn. Work takes no simulated time, and only some builds
+// preempt, so this is how a test makes a process slow.
+func (w *world) ration(p *simhost.Process, runs, waits time.Duration, times int) {
+	w.Preempt = 0
+	p.Resume()
+	if times > 0 {
+		w.After(runs, p.Pause)
+		w.After(runs+waits, func() { w.ration(p, runs, waits, times-1) })
+	}
+}
