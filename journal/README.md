@@ -46,6 +46,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [gateway](gateway.md): What applications need from a gateway, and how it keeps their order through resends
 - [gateway-handover](gateway-handover.md): Replacing or restarting a gateway under its clients
 - [transactions](transactions.md): Loans and debts, by which nodes keep a transaction across partitions whole without locking its hot key
+- [bare-commands](bare-commands.md): How `MSET`, `DEL` and `MGET` across slots became atomic in pipelines too, and what that costs
 - [shared-loans](shared-loans.md): How one home's transactions share a hot key that is lent, and so their syncs
 - [transactions-at-the-gateway](transactions-at-the-gateway.md): Lanes, order and the choice of a home for transactions across partitions
 - [gateway-overload](gateway-overload.md): How a gateway shares itself out in a surge, and when it refuses

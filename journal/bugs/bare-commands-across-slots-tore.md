@@ -6,7 +6,7 @@
 
 **Cause.** By design, a gateway ran these commands, and `DEL`, `UNLINK`, `EXISTS` and `TOUCH`, as one request for each slot.
 
-**Fix.** The reads run as transactions across partitions. **The writes still tear:** three attempts were undone.
+**Fix.** The reads run as transactions across partitions. The writes followed at format level 5, by [shared loans and bundles](../bare-commands.md), after three attempts had been undone. The rest of this page tells of those.
 The first, de699991, only made transactions of all six, and its tester (a model) found worse than the bug. The second, a1cc749f, gave each find a fix, and those stay:
 
 | With de699991 | Fix | With a1cc749f |
@@ -23,7 +23,7 @@ One of over 4 MiB whose look took that long now borrows its keys next, so writes
 
 **Tests.** `TestRandomHistoriesOfTransactionsWithSweepsFlushesAndShortLives`, `TestWritesOfManyOfTheSameKeysTakeTurns`, `TestReadsOfKeysThatKeepChangingDoNotExcludeEachOther` and `TestShortPipelinesOfContendedCommandsEndWithinTheTimeout`. The checker holds the first such read of each pipeline to P10.
 
-**What stays.** Reads still tear past a transaction's limits, and late in a slow pipeline (`TestKnownIssueABareCommandInALongPipelineIsNotAtomic`). Without that exception, 4,000 pairs of `INCR` and `MGET` took 5,098 round trips where 200 are allowed, and go-redis sends such a pipeline again.
+**What stayed.** Reads still tore past a transaction's limits, and late in a slow pipeline. Without that exception, 4,000 pairs of `INCR` and `MGET` took 5,098 round trips where 200 are allowed, and go-redis sends such a pipeline again.
 To send a run of them as one transaction would not do either. Of 1,024 partitions, 64 hold only three `MSET`s of 20 keys. A client that sent them so got 390 a second, against 11,013 in parts.
 
 **Cost.** One run of `valkey-benchmark` each, with three nodes, 1,024 partitions, a gateway and the load on four cores of a busy machine. Only the reads still pay it.
@@ -55,7 +55,7 @@ A second independent tester (a model) then broke modest loads:
 | 20 go-redis clients each send one pipeline of 100 × (`BLPOP`, `INCR`, that `DEL`) | 0.47 s, counters at 100 | Timed out and sent again: counters at 265 to 267, and jobs lost |
 
 The last had a second cause, which is fixed: a blocking command restarted its pipeline's time, so that never went back to parts (`TestABlockingPopDoesNotRestartAPipelinesTimeForAtomicReads`).
-`TestKnownIssueABareWriteIsNotAtomic` shows the open bug. Any attempt must pass `TestBareWritesOfTheSameKeysDoNotWaitForEachOther`.
+These loads are now the tests in `gateway/bare_loads_test.go`.
 
 ## The third attempt
 
@@ -72,4 +72,4 @@ In the first, the queue stands in the client's pool, so the gateway sees no long
 One part stays: a slow read of over 4 MiB that meets a loan borrows its keys next (`TestALargeReadThatMeetsALoanBorrowsItsKeysNext`).
 
 All three failed for one reason: transactions on one key take two syncs each, one after another, where plain writes share theirs.
-**Left to try** is a home that runs all the transactions which wait for the same keys under one loan. That needs a return which holds several, and so a new format.
+What was left to try, and then worked, is a home that runs all the transactions which wait for the same keys under one loan. That needs a return which holds several, and so a new format.
