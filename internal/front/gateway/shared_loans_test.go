@@ -125,13 +125,18 @@ func TestSharedLoansAreWholeWheneverANodeFails(t *testing.T) {
 // A large return waits for a thread, and the small ones behind it must not pass it.
 func TestALenderTakesSharedReturnsInTheOrderOfTheirCommits(t *testing.T) {
 	w := newLoanWorld(t)
+	big, count, large, small := w.beside("big"), w.beside("count"), w.dial(), w.dial()
 	w.slowSyncs(10 * ms)
-	big := w.beside("big")
-	sold := w.rush(w.dialMany(16), time.Second, w.sale)
-	large := w.rush(w.dialMany(2), time.Second, func(_ int, c *conn) {
-		c.finalReply(inMulti("SET "+big+" "+strings.Repeat("x", 70_000), "DEL "+big, "INCR a", "INCR "+w.far, "RPUSH "+w.beside("list")+" x")...)
-	})
-	w.expectSales(sold() + large())
+	ended := w.rush(w.dialMany(4), 3*time.Second, func(_ int, c *conn) { c.finalReply(incrBoth("a", w.far)) })
+	counts := []string{"INCR a", "INCR " + w.far, "INCR " + count}
+	for round := 1; round <= 12; round++ {
+		w.pass(50 * ms)
+		large.send(inMulti(slices.Concat(counts, []string{"SET " + big + " " + strings.Repeat("x", 70_000), "DEL " + big})...)...)
+		w.pass(time.Duration(round) * ms)
+		small.finalReply(inMulti(counts...)...)
+		large.expect("+OK", "+QUEUED", "+QUEUED", "+QUEUED", "+QUEUED", "+QUEUED", "*[:…").says("GET "+count, fmt.Sprintf(`$"%d"`, 2*round))
+	}
+	ended()
 }
 
 func TestASharedKeyClosesForThoseWhoWait(t *testing.T) {
