@@ -9,3 +9,5 @@
 **Fix.** One that is taken back after it has expired fields gets a new timeout, and is sent again. That happens once for each sign of progress, so it ends.
 
 **Test.** The same, which failed without this once transactions shared one turn in a round.
+
+**Also tried.** 5546aec6 had the lender wait while its journal was over 4 MiB behind, so that the loan did not stand behind 16 MiB of expiries. That alone passed the test too, but only by widening the margin, so it was undone.

@@ -45,17 +45,6 @@ func (r *runner) goesBack(j *exec.Job) bool {
 	return true
 }
 
-// outrunsDisk reports whether a job is to wait before it logs more expiries. Its caller's time stands still until the last
-// of them is logged, but not while its own record waits behind them all. A disk that has stalled is left to show itself.
-func (r *runner) outrunsDisk(j *exec.Job) bool {
-	const mostBytes = 4 << 20
-	if !j.AwaitsExpiries() {
-		return false
-	}
-	journal := r.Env.Keeper().Journal
-	return journal.Backlog() > mostBytes && journal.SyncDelay(r.Request.Now) < once.StaleTime
-}
-
 func isHandBack(status once.Status, answer []byte) bool {
 	return status == once.Retry && (string(answer) == once.Busy || string(answer) == once.OnLoan || string(answer) == once.Expiring)
 }

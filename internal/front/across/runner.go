@@ -1,8 +1,6 @@
 package across
 
 import (
-	"time"
-
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
@@ -128,12 +126,7 @@ func (r *runner) Retry(j *exec.Job) (done bool) {
 	if !r.Op.LoanWait.Waiting() {
 		r.loanSince = 0
 	}
-	switch {
-	case r.Env.Shut.Load():
-		r.verdict = partition.Verdict{Outcome: partition.Down}
-	case r.outrunsDisk(j):
-		r.verdict = partition.Verdict{Outcome: partition.Wait, Until: r.Request.Now.Add(2 * time.Millisecond)}
-	default:
+	if r.verdict = (partition.Verdict{Outcome: partition.Down}); !r.Env.Shut.Load() {
 		r.verdict = r.Attempt(j, r.copy)
 	}
 	if _, atHome := j.Part.(*decision); atHome {
