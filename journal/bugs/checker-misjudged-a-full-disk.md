@@ -13,7 +13,9 @@
 - They split and sorted expiries in every record. Now a disk must have been full, and fields with one deadline still go together.
 - Sorting put a late delivery before an early one, so a read could see a key after a consumer had its expiry. Each step now takes the earliest delivery of those behind it.
 
-They also left one false alarm, which a written case showed: the check of a connection's order placed such a read at its expiry's sequence.
+A third reader found that a disk which had been full at any earlier time still excused every later expiry. It must now have been full since the last write to that group of keys. Seed 500252 still passes.
+
+The first patches also left one false alarm, which a written case showed: the check of a connection's order placed such a read at its expiry's sequence.
 
 **Tests.** `TestReadsOnAFullDiskSeeExpiriesInTheOrderOfTheirDeadlines`, and four cases of `TestGatewayRules`.
 

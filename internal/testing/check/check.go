@@ -33,7 +33,7 @@ type Options struct {
 	Revived []Revival
 	// Skew gives the correction of the clocks, in milliseconds, by which a branch's times are told. Nil is none.
 	Skew func(partition int, branch string) int64
-	// ClockDrift is the fraction by which a gateway's clock may be slow.
+	// ClockDrift is the fraction by which a gateway's clock may be slow or fast.
 	ClockDrift float64
 	// HistoryAge is the nodes' limit on the age of history, if they have one.
 	HistoryAge time.Duration

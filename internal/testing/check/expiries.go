@@ -9,7 +9,19 @@ import (
 // seen keys and fields go in the order of their deadlines, and a later sweep logs them together, in an order of its own.
 
 // mayHaveGoneUnlogged reports whether reads may have shown an expiry before it was logged.
-func (k *checker) mayHaveGoneUnlogged(expiry step) bool { return k.diskWasFull(0, expiry.first.got) }
+func (k *checker) mayHaveGoneUnlogged(expiry step) bool {
+	return k.diskWasFull(expiry.quietSince, expiry.first.got)
+}
+
+// lastWritten returns a time at which the last write among a group's steps was not yet in the log.
+func lastWritten(steps []step) int64 {
+	for _, s := range slices.Backward(steps) {
+		if s.expired == "" {
+			return s.unlogged
+		}
+	}
+	return 0
+}
 
 // mayShowUnlogged reports whether a read that fits from a sequence on may have come earlier: it may fit there by an expiry
 // that it could not log. If it saw only part of a change, that change has the next sequence.
