@@ -12,7 +12,7 @@ The restarting node saved such a reading. At its next start a peer showed a true
 **Fix.** Votes add to the machine's count only if it has restarted, and its wall clock is behind the cluster's time. They can still take from it.
 Capping every vote at the cluster's time lengthened a life by 1.2 s in `TestARestartAmongStrangersKeepsLifetimesHoweverFarClocksHaveDrifted`, where the clock had drifted ahead.
 
-**What is left.** If the machine has restarted with its wall clock behind, the votes are all that there is, and such a reading can still add its pause.
+**What is left.** If the machine has restarted with its wall clock behind, the votes are all that there is, and such a reading can still add its pause. Ignoring them would lengthen lives by as much as the clock is behind, so the manual states it among the limits.
 
 **Test.** `TestAReadingThatIsBehindMakesNoStopLonger`.
 
