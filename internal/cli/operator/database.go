@@ -25,11 +25,15 @@ func (o *Operator) LimitDatabase(ctx context.Context, database int, bytes int64)
 func databaseRows(s *admin.Status) [][]string {
 	rows := [][]string{{"DATABASE", "PARTITION", "ACTIVE", "KEYS", "MEMORY", "LIMIT"}}
 	for _, d := range s.Databases {
-		limit := ""
-		if d.MemoryLimit > 0 {
-			limit = fmt.Sprintf("%s (%d%% used)", humanize.IBytes(uint64(d.MemoryLimit)), 100*d.MemoryBytes/d.MemoryLimit)
+		var keys, memory, limit, used string
+		if !d.Withheld {
+			keys, memory = humanize.Comma(d.Keys), humanize.IBytes(uint64(d.MemoryBytes))
+			used = fmt.Sprintf(" (%d%% used)", 100*d.MemoryBytes/max(d.MemoryLimit, 1))
 		}
-		rows = append(rows, []string{fmt.Sprint(d.Number), fmt.Sprint(d.Partition.ID), d.Partition.Active, humanize.Comma(d.Keys), humanize.IBytes(uint64(d.MemoryBytes)), limit})
+		if d.MemoryLimit > 0 {
+			limit = humanize.IBytes(uint64(d.MemoryLimit)) + used
+		}
+		rows = append(rows, []string{fmt.Sprint(d.Number), fmt.Sprint(d.Partition.ID), d.Partition.Active, keys, memory, limit})
 	}
 	return rows
 }

@@ -103,7 +103,7 @@ func nodeRows(s *admin.Status) [][]string {
 		if n.Problem != "" {
 			state += ": " + n.Problem
 		}
-		if n.MemoryLimit > 0 {
+		if n.MemoryLimit > 0 && !s.Withheld {
 			keys = humanize.Comma(n.Keys)
 			memory = fmt.Sprintf("%s (%d%%)", humanize.IBytes(uint64(n.MemoryBytes)), 100*n.MemoryBytes/n.MemoryLimit)
 		}

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -52,5 +53,24 @@ ROLE CHANGES  WHEN           CAUSE     PARTITIONS  LONGEST
 `
 	if got.String() != want {
 		t.Errorf("got:\n%s", &got)
+	}
+}
+
+func TestStatusShowsNoZerosForFiguresThatAreWithheld(t *testing.T) {
+	status := &admin.Status{
+		Nodes: []admin.Node{{Name: "n0", Usage: admin.Usage{Keys: 1234, MemoryBytes: 1 << 28, MemoryLimit: 1 << 30}}},
+		Databases: []admin.Database{
+			{Number: 1, Keys: 5, MemoryBytes: 512, MemoryLimit: 1024},
+			{Number: 2, Keys: 7, MemoryBytes: 512, MemoryLimit: 1024},
+		},
+	}
+	status = status.WithoutTotals(func(database int) bool { return database == 1 }, nil)
+	if got := nodeRows(status)[1][6:8]; !slices.Equal(got, []string{"", ""}) {
+		t.Errorf("the node has %q", got)
+	}
+	for i, want := range [][]string{{"5", "512 B", "1.0 KiB (50% used)"}, {"", "", "1.0 KiB"}} {
+		if got := databaseRows(status)[i+1][3:]; !slices.Equal(got, want) {
+			t.Errorf("database %d has %q", i+1, got)
+		}
 	}
 }

@@ -6,6 +6,7 @@ import "slices"
 // no figure to which other users add, and only the consumers and databases' sizes that are the user's to see.
 func (s *Status) WithoutTotals(seesDatabase func(number int) bool, ownsConsumer func(name string) bool) *Status {
 	t := *s
+	t.Withheld = true
 	t.Nodes, t.Partitions, t.Databases = slices.Clone(s.Nodes), slices.Clone(s.Partitions), slices.Clone(s.Databases)
 	for i, n := range t.Nodes {
 		t.Nodes[i].Usage = Usage{MemoryLimit: n.MemoryLimit, ClockOffset: n.ClockOffset, LackingHistory: n.LackingHistory}
@@ -15,7 +16,7 @@ func (s *Status) WithoutTotals(seesDatabase func(number int) bool, ownsConsumer 
 	}
 	for i := range t.Databases {
 		if d := &t.Databases[i]; !seesDatabase(d.Number) {
-			d.Keys, d.MemoryBytes = 0, 0
+			d.Keys, d.MemoryBytes, d.Withheld = 0, 0, true
 			d.Partition.dropTotals()
 		}
 	}

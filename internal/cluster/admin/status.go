@@ -32,6 +32,8 @@ type Status struct {
 	// Level is the cluster's format level. A node of release 0.3 leaves it out.
 	Level   format.Level `json:"level"`
 	Upgrade *Upgrade     `json:"upgrade,omitempty"` // nil at the latest level
+	// Withheld says that the user has limits, and gets 0 for each figure to which other users add.
+	Withheld bool `json:"withheld,omitempty"`
 
 	Nodes       []Node       `json:"nodes"`
 	Partitions  []Partition  `json:"partitions"` // of database 0
@@ -138,6 +140,7 @@ type Database struct {
 	MemoryBytes int64     `json:"memory_bytes"` // of one copy
 	MemoryLimit int64     `json:"memory_limit"` // or 0
 	Partition   Partition `json:"partition"`
+	Withheld    bool      `json:"withheld,omitempty"` // as in Status
 }
 
 // AllPartitions lists those of database 0, and then those of the other databases in use.
