@@ -157,7 +157,7 @@ func (p *Pool) relist(name string, l *lodger) error {
 	}
 	if l != nil {
 		next.Files = append(next.Files, listed{Name: name, Extents: l.extents})
-		p.locked(func() { l.listed = true })
+		p.locked(func() { l.listed, l.listedAs = true, name })
 	}
 	for range listNames {
 		if err := p.writeList(p.list.next, &next); err != nil {

@@ -1,12 +1,14 @@
 package spare
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"maps"
 	"slices"
 
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/blockfile"
 )
 
 // List implements host.Disk.
@@ -41,6 +43,9 @@ func (p *Pool) rename(from, to string) error {
 		p.locked(func() { delete(p.lodged, from) })
 		return unlessMissing(p.discard(to))
 	}
+	if err := p.settleList(to); err != nil {
+		return err
+	}
 	if err := p.Disk.Rename(from, to); err != nil || p.lodged[to] == nil {
 		return err
 	}
@@ -56,12 +61,26 @@ func (p *Pool) Remove(name string) error {
 	defer p.leave()
 	switch l := p.lodged[name]; {
 	case l == nil:
-		return p.discard(name)
-	case l.listed:
+		return cmp.Or(p.discard(name), p.settleList(name))
+	case !blockfile.IsTemporary(name):
 		return p.relist(name, nil)
 	}
+	// No list has this name, so it goes whatever becomes of the disk. Else the next file of that name would be taken for this one.
+	meant := p.lodged[name].listedAs
 	p.locked(func() { p.setName(name, nil) })
-	return nil
+	return p.settleList(meant)
+}
+
+// settleList rewrites the list if it may give a name to a file whose renaming failed, since a restart would find that one there.
+func (p *Pool) settleList(name string) error {
+	var stale bool
+	p.locked(func() {
+		stale = slices.ContainsFunc(p.others, func(l *lodger) bool { return l.listed && l.listedAs == name })
+	})
+	if !stale {
+		return nil
+	}
+	return p.relist("", nil)
 }
 
 // setName gives a name to a lodger, or to none. The caller holds mu.

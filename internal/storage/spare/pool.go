@@ -75,9 +75,10 @@ func (e extent) end() int64 { return e.Offset + e.Bytes }
 
 // lodger is a lodged file.
 type lodger struct {
-	extents []extent
-	opened  int
-	listed  bool // on disk, or it may be
+	extents  []extent
+	opened   int
+	listed   bool   // on disk, or it may be
+	listedAs string // the name that it was last to be given
 }
 
 func sum(extents []extent) (bytes int64) {

@@ -245,3 +245,53 @@ func TestAListKeepsNothingThatDamageHasPutInIt(t *testing.T) {
 		t.Error("the bytes are still there after a restart")
 	}
 }
+
+// refusingDisk has no room to overwrite one file, as may be where the file system copies on write.
+type refusingDisk struct {
+	host.Disk
+	name string
+}
+
+func (d refusingDisk) Open(name string, mode host.Mode) (host.File, error) {
+	if name == d.name && !mode.Reading() {
+		return nil, syscall.ENOSPC
+	}
+	return d.Disk.Open(name, mode)
+}
+
+func TestAFileThatCouldNotBeListedPassesForNoLaterOneAndLeavesNoTrace(t *testing.T) {
+	name, temp := nameOf(0), nameOf(0)+".tmp"
+	for then, c := range map[string]struct {
+		do      func(*model)
+		version int
+		restart bool
+	}{
+		"replaced":               {func(m *model) { m.write(name, contents(2)) }, 2, false},
+		"replaced and restarted": {func(m *model) { m.write(name, contents(2)) }, 2, true},
+		"removed and restarted":  {func(m *model) { check(m.pool.Remove(name)) }, 0, true},
+		"left alone":             {func(m *model) { check(m.pool.Distrust()) }, 8, false},
+	} {
+		for _, list := range listNames {
+			t.Run(then+"/"+list, func(t *testing.T) {
+				m, machine := fullDisk(t)
+				p, disk := m.pool, m.pool.Disk
+				p.Disk = refusingDisk{disk, list}
+				f := must(p.Open(temp, host.Direct))
+				must(f.WriteAt(contents(1), 0))
+				if check(errors.Join(f.Sync(), f.Close())); fits(p.Rename(temp, name)) {
+					t.Fatal("it was listed")
+				}
+				fits(p.Remove(temp)) // whose failure a writer ignores
+
+				p.Disk, m.disk.Capacity = disk, 1<<30
+				c.do(m)
+				if check(p.Sync()); c.restart {
+					machine.PowerCut()
+					m.pool = must(Open(machine.Boot()))
+				}
+				m.possible = [3][]int{{c.version}, {8}, {8}}
+				m.verify()
+			})
+		}
+	}
+}

@@ -18,6 +18,14 @@ var _ = area([]bug{
 		edits:   []edit{{"replica/keeper/keeper.go", "k.eraseJournal()", ""}},
 	},
 	{
+		name: "failed-file-keeps-its-temporary-name", test: "storage/spare.TestAFileThatCouldNotBeListedPassesForNoLaterOneAndLeavesNoTrace", odds: unseen,
+		edits: []edit{{"storage/spare/names.go", "case !blockfile.IsTemporary(name):", "case l.listed || !blockfile.IsTemporary(name):"}},
+	},
+	{
+		name: "list-keeps-a-failed-file", test: "storage/spare.TestAFileThatCouldNotBeListedPassesForNoLaterOneAndLeavesNoTrace", odds: unseen,
+		edits: []edit{{"storage/spare/names.go", "p.settleList(to)", "p.settleList(from)"}},
+	},
+	{
 		name: "snapshot-keeps-old-replies", test: "testing/simulation.TestADeletedValueLeavesEveryDisk", odds: unseen,
 		edits: []edit{{"replica/keeper/snapshots.go", "k.holdsDueReply(c, n)", "false"}},
 	},
