@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -464,6 +465,18 @@ func TestAGatewayWhoseSuccessorFailsReloadsJustWhenAsked(t *testing.T) {
 	failSaying("cannot start a successor")
 }
 
+func servingPid(t *testing.T, g *testcluster.Gateway) int {
+	info := steadfast(t, redis.Options{Addr: g.Addr}).InfoMap(t.Context(), "server")
+	return succeeds(strconv.Atoi(info.Item("Server", "process_id")))(t)
+}
+
+// crashAtOnce kills a supervised gateway, and waits for the next.
+func crashAtOnce(t *testing.T, g *testcluster.Gateway, pid int) {
+	starts := timesLogged(t, g, serve.GatewayListening)
+	noError(t, syscall.Kill(pid, syscall.SIGKILL))
+	soon(t, "the next gateway", func() bool { return timesLogged(t, g, serve.GatewayListening) > starts })
+}
+
 func TestASupervisorReplacesItsGatewayAndEndsWithTheLast(t *testing.T) {
 	_, g := replaceable(t, "--supervise")
 	ctx, app, crew := t.Context(), steadfast(t, redis.Options{Addr: g.Addr}), newCrew(t)
@@ -483,7 +496,11 @@ func TestASupervisorReplacesItsGatewayAndEndsWithTheLast(t *testing.T) {
 	}
 
 	noError(t, g.Restart(ctx))
-	wait, info := g.ExpectExit(ctx), steadfast(t, redis.Options{Addr: g.Addr}).InfoMap(ctx, "server")
-	noError(t, syscall.Kill(succeeds(strconv.Atoi(info.Item("Server", "process_id")))(t), syscall.SIGKILL))
+	if runtime.GOOS == "linux" { // where it gives up at the third crash
+		crashAtOnce(t, g, servingPid(t, g))
+		crashAtOnce(t, g, servingPid(t, g))
+	}
+	pid, wait := servingPid(t, g), g.ExpectExit(ctx)
+	noError(t, syscall.Kill(pid, syscall.SIGKILL))
 	saying(t, wait(), "the gateway has ended: signal: killed")
 }

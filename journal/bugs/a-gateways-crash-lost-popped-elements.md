@@ -20,4 +20,19 @@ A bundle of bare writes has one number for several commands, and so breaks its t
 **Tests.** `TestASupervisedGatewaysCrashLosesNoPoppedElement`, `TestACrashRevivesNoFlushedScriptAndDropsNoOther`, those in `gateway/trailing_pops_test.go`, and `TestANullTryOfABlockingPopIsNotItsReply`.
 
 **Cost.** Connections that pop pay for a trail, and one that alternates pops and messages waits for a sync at each. The trails have a new layout, so a crash that brings up the other release closes every connection.
-An element is still lost with the machine, on a TLS connection, and in the other cases that the manual lists under "Hiding a crash".
+
+**Two more ways, found by a second reader.**
+
+- A crash in a gateway's first second ended the supervisor, lest some input crash every gateway in turn. It now gives up at the third such crash in a row (`TestAPopOutlivesACrashInAGatewaysFirstSecond`).
+- A pop whose partition did not answer the next gateway within half a timeout had its connection closed, though the pop then ran. A number now says that its connection pops. Such a connection waits apart, for ten minutes at most, while the others are served (`TestAPopOutlivesACrashBesideAnOutage`). Those that wait come back together, once all their partitions have answered.
+
+**Still open.** A server can mend each of these, so they are known issues, with cases.
+
+| Loss | What it would take |
+|---|---|
+| A crash in a handover, or during the salvage | The supervisor gives a store only to a gateway that it starts, and then closes its own copy. It would have to give one to a running gateway, and keep it until the connections have new trails. |
+| A pop that publishes | Its node's answer is a receipt, and the reply needs the messages' counts. The salvage would have to ask for those as `queue/receipts.go` does. |
+| A pop late in a slow pipeline, behind a command that breaks the trail | Those commands would have to be repeatable, or the pop be refused. To go on waiting makes clients give up and resend. |
+| A client that is shed with replies to writes unread | Its reads' replies would have to be replaced by errors, which needs the output's boundaries. To spare it whole leaves memory unbounded. |
+
+An element is also lost with the machine, on a TLS connection, and in the other cases that the manual lists under "Hiding a crash".

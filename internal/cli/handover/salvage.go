@@ -13,6 +13,7 @@ import (
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/front/gateway/moving"
 	"example.com/baton/internal/front/script"
+	"example.com/baton/internal/front/trail"
 	"example.com/baton/internal/platform/system"
 )
 
@@ -22,6 +23,9 @@ type Nodes struct {
 	TLS   *tls.Config
 }
 
+// outageTime is how long a connection that pops waits for its partitions. Even a full node keeps its replies so long.
+const outageTime = 10 * time.Minute
+
 // orphan is a connection of a gateway that has crashed.
 type orphan struct {
 	socket system.Descriptor
@@ -29,16 +33,16 @@ type orphan struct {
 }
 
 // Salvage gives g the connections of a predecessor that has crashed, if there was one. It closes those whose trails are
-// broken, and those with a write whose outcome it has not learned when ctx ends.
-func (k *Keeper) Salvage(ctx context.Context, g *gateway.Gateway, nodes Nodes) (kept, closed int, err error) {
+// broken, and those with a write whose outcome it has not learned when ctx ends. One that pops is left waiting for that instead.
+func (k *Keeper) Salvage(ctx context.Context, g *gateway.Gateway, nodes Nodes) (kept, waiting, closed int, err error) {
 	defer k.left.Close()
 	file, crashed := k.left.held[trailsName]
 	if !crashed {
-		return 0, 0, nil
+		return 0, 0, 0, nil
 	}
 	trails, unmap, err := openTrails(file.socket)
 	if err != nil {
-		return 0, len(k.left.held) - 1, err
+		return 0, 0, len(k.left.held) - 1, err
 	}
 	defer unmap()
 	var compiling sync.WaitGroup // beside the questions to the nodes, whose time is short
@@ -61,7 +65,7 @@ func (k *Keeper) Salvage(ctx context.Context, g *gateway.Gateway, nodes Nodes) (
 			continue
 		}
 		if err := decoder.Unmarshal(m.Remains.State, m); err != nil {
-			return 0, len(k.left.held) - 1, err
+			return 0, 0, len(k.left.held) - 1, err
 		}
 		m.Input, m.Owed, lastID = m.Remains.Input, true, max(lastID, m.Client.ID)
 		orphans = append(orphans, orphan{held.socket, m})
@@ -69,18 +73,44 @@ func (k *Keeper) Salvage(ctx context.Context, g *gateway.Gateway, nodes Nodes) (
 	err = g.Prepare(&moving.Briefing{LastID: lastID})
 	known := k.Briefing().Nodes // the seeds may all have been retired
 	nodes.Addrs = slices.Concat(nodes.Addrs, known[:min(len(known), 8)])
-	settle(ctx, seriesOf(orphans), nodes)
+	later, waits := settleSome(ctx, seriesOf(orphans), nodes)
 	compiling.Wait()
+	var late []orphan
 	for _, o := range orphans {
-		if len(o.moved.Remains.Unanswered) > 0 {
-			continue
-		}
-		if conn, err := o.socket.Conn(); err == nil {
-			g.Adopt(conn, o.moved)
-			kept++
+		if !waits[o.moved.Remains] {
+			if adopted := o.joinIfSettled(g); adopted {
+				kept++
+			}
+		} else if socket, err := o.socket.Duplicate(); err == nil {
+			late = append(late, orphan{socket, o.moved})
 		}
 	}
-	return kept, len(k.left.held) - 1 - kept, err
+	go awaitOutage(g, late, later, nodes)
+	return kept, len(late), len(k.left.held) - 1 - kept - len(late), err
+}
+
+// joinIfSettled leaves out a client that has gone, since nobody would get what its commands pop.
+func (o orphan) joinIfSettled(g *gateway.Gateway) (adopted bool) {
+	_, _, gone := o.socket.Progress()
+	if gone != nil || len(o.moved.Remains.Unanswered) > 0 {
+		return false
+	}
+	conn, err := o.socket.Conn()
+	if err == nil {
+		g.Adopt(conn, o.moved)
+	}
+	return err == nil
+}
+
+// awaitOutage gives g some orphans once their writes are settled. It closes their descriptors.
+func awaitOutage(g *gateway.Gateway, late []orphan, writes []*series, nodes Nodes) {
+	ctx, cancel := context.WithTimeout(context.Background(), outageTime)
+	defer cancel()
+	settle(ctx, writes, nodes)
+	for _, o := range late {
+		o.joinIfSettled(g)
+		o.socket.Close()
+	}
 }
 
 // quickest returns the first node to answer, even with a refusal, or "" if none does.
@@ -107,8 +137,25 @@ func (n Nodes) quickest(ctx context.Context) string {
 }
 
 func settle(ctx context.Context, all []*series, nodes Nodes) {
+	inquire(ctx, all, nodes)
+	for _, s := range all {
+		s.conclude()
+	}
+}
+
+// settleSome is settle for all but the writes that putOff returns.
+func settleSome(ctx context.Context, all []*series, nodes Nodes) (later []*series, waiting map[*trail.Remains]bool) {
+	inquire(ctx, all, nodes)
+	later, waiting = putOff(all)
+	for _, s := range all {
+		s.conclude()
+	}
+	return later, waiting
+}
+
+func inquire(ctx context.Context, all []*series, nodes Nodes) {
 	const attemptTime = 500 * time.Millisecond
-	open := slices.Clone(all)
+	open := slices.DeleteFunc(slices.Clone(all), (*series).settled)
 	for pause := time.Duration(0); len(open) > 0 && ctx.Err() == nil; pause += time.Millisecond {
 		time.Sleep(pause)
 		attempt, cancel := context.WithTimeout(ctx, attemptTime)
@@ -125,9 +172,6 @@ func settle(ctx context.Context, all []*series, nodes Nodes) {
 		asking.Wait()
 		cancel()
 		open = slices.DeleteFunc(open, (*series).settled)
-	}
-	for _, s := range all {
-		s.conclude()
 	}
 }
 

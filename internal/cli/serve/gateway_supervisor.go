@@ -28,9 +28,9 @@ import (
 
 const supervisedFlag, supervisorSocket = "supervised", 3
 
-// leastLife is how long a gateway must have run for its crash to be hidden. The input of one that has crashed may be
-// what crashes the next.
-const leastLife = time.Second
+// The supervisor gives up once so many gateways in a row have crashed within shortLife. The input of one that has crashed
+// may be what crashes the next.
+const mostShortLives, shortLife = 3, time.Second
 
 // longestDeaf is how long hangups are held back from a gateway of an earlier release, which does not say that it listens.
 const longestDeaf = 10 * time.Second
@@ -87,11 +87,11 @@ func (p *gatewayProcess) salvage() {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), p.Timeout/2)
 	defer cancel()
-	switch kept, closed, err := p.keeper.Salvage(ctx, p.gateway, handover.Nodes{Addrs: p.Nodes, TLS: p.trusted.Load()}); {
+	switch kept, waiting, closed, err := p.keeper.Salvage(ctx, p.gateway, handover.Nodes{Addrs: p.Nodes, TLS: p.trusted.Load()}); {
 	case err != nil:
 		p.log.Error("cannot keep the connections of the gateway that crashed", "error", err)
-	case kept+closed > 0:
-		p.log.Warn(GatewaySalvaged, "kept", kept, "closed", closed)
+	case kept+waiting+closed > 0:
+		p.log.Warn(GatewaySalvaged, "kept", kept, "closed", closed, "waiting", waiting)
 	}
 }
 
@@ -184,6 +184,7 @@ func supervise(ctx context.Context, hangups chan os.Signal, log *slog.Logger) er
 	}
 	wards[first] = true
 	orphaned := false // a gateway has crashed beside its successor, which may fail for that
+	shortLives := 0
 	for serving := 1; ; {
 		select {
 		case <-ctx.Done():
@@ -205,13 +206,16 @@ func supervise(ctx context.Context, hangups chan os.Signal, log *slog.Logger) er
 				w.store.Close()
 				continue
 			}
+			if shortLives++; time.Since(w.began) >= shortLife {
+				shortLives = 0
+			}
 			_ = w.socket.CloseWrite()
 			switch <-w.exited; {
 			case ctx.Err() != nil:
 				return nil
 			case orphaned:
 				orphaned = false
-			case !w.store.Has(handover.Plain) || time.Since(w.began) < leastLife:
+			case !w.store.Has(handover.Plain) || shortLives >= mostShortLives:
 				return fmt.Errorf("the gateway has ended: %s", w.cmd.ProcessState)
 			}
 			log.Error("the gateway has crashed, so another is started", "outcome", w.cmd.ProcessState.String())

@@ -221,7 +221,10 @@ func (c *client) NoteNumber(q *queue.Queue, r *queue.Request) {
 	case r.IsPart(), r.Bundle != nil: // a trail has one number for a command, and later writes may now pass this one
 		c.trailing.trail.Break()
 	default:
-		c.trailing.trail.Numbered(r.Step.Input, trail.Number{Partition: uint64(q.Partition), ID: q.ID, Number: r.Number, Floor: q.Floor, Across: q.IsLane(), Try: r.Pop != nil})
+		c.trailing.trail.Numbered(r.Step.Input, trail.Number{
+			Partition: uint64(q.Partition), ID: q.ID, Number: r.Number, Floor: q.Floor,
+			Across: q.IsLane(), Try: r.Pop != nil, Pops: c.trailing.trail.MaySpill,
+		})
 	}
 }
 
