@@ -311,8 +311,7 @@ func (c *Consumer) AwaitPositions(ctx context.Context) error {
 // History returns the id of the cluster's data, which every event carries too.
 func (c *Consumer) History() ID { return c.r.history }
 
-// Token returns the Event.Token of a Consumer with no name. It comes from the cluster's clock, and is 0 before the
-// cluster is at format level 4.
+// Token returns the Event.Token of a Consumer with no name. It comes from the cluster's clock.
 func (c *Consumer) Token() uint64 { return c.token }
 
 // PartitionCount returns how many partitions database 0 has.

@@ -26,8 +26,7 @@ const folded = 1 << 20
 // letters, dots and colons.
 type Generation string
 
-// Generation returns that of the name which this process has joined. It is empty without a name, and has
-// no effect before the cluster is at format level 4.
+// Generation returns that of the name which this process has joined. It is empty without a name.
 func (c *Consumer) Generation() Generation {
 	c.r.mu.Lock()
 	defer c.r.mu.Unlock()

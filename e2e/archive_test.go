@@ -16,7 +16,6 @@ import (
 	"example.com/baton/internal/cli/backup"
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cluster/admin"
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/testing/testcluster"
 )
 
@@ -142,7 +141,6 @@ func TestAnArchiveUndoesAFlushAndNamesWhatItLacks(t *testing.T) {
 	d.refuses("has the moments from", "restore", dest, "--dry-run", "--at", "2001-01-01T00:00:00Z")
 	d.refuses("has the moments from", "restore", dest, "--dry-run", "--at", "2201-01-01T00:00:00Z")
 	d.refuses("a place of its own", "archive", d.backUp())
-	newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1, Level: format.Level3}).refuses("level 4", "archive", t.TempDir())
 
 	glob := func(pattern string) []string { return succeeds(filepath.Glob(dest + pattern))(t) }
 	marks, bundles := glob("/marks/*/*/*[^w]"), glob("/records/*/*/*[^w]")                              // not the unfinished, which end in .new

@@ -45,7 +45,7 @@ func TestOnlyOneOfTwoBackupsGetsAFolder(t *testing.T) {
 		dir, ends := filepath.Join(t.TempDir(), "backup"), make(chan error)
 		for range 2 {
 			go func() {
-				_, err := backup.Take(d.ctx, d.Client(), dir, backup.Options{Parallel: 8}, new(backup.Progress))
+				_, err := backup.Take(d.ctx, d.Client(), dir, 8, new(backup.Progress))
 				ends <- err
 			}()
 		}

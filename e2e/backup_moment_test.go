@@ -22,8 +22,8 @@ import (
 const walkers, keysEach = 16, 40
 
 // In a walk, each walker writes 1, 2, 3 and so on, going round keys of many partitions, and sends each write only once the
-// last is acknowledged. So at any one moment a walker's keys hold consecutive numbers. A write is a transaction of two keys.
-// From format level 4 on it has two more, in other partitions.
+// last is acknowledged. So at any one moment a walker's keys hold consecutive numbers. A write is a transaction of two keys,
+// and of two more in other partitions.
 type walk struct {
 	acknowledged [walkers]atomic.Int64
 	stop         func() error
@@ -42,8 +42,7 @@ func (d *depot) crossSlotsApp() *redis.Client {
 }
 
 func (d *depot) walk() *walk {
-	app, across := d.crossSlotsApp(), d.status().Level >= format.Level4
-	d.must(app.Set(d.ctx, "across", across, 0).Err())
+	app := d.crossSlotsApp()
 	ctx, cancel := context.WithCancel(d.ctx)
 	var group errgroup.Group
 	w := &walk{stop: func() error { cancel(); return group.Wait() }}
@@ -53,9 +52,7 @@ func (d *depot) walk() *walk {
 				if _, err := app.TxPipelined(d.ctx, func(tx redis.Pipeliner) error {
 					tx.Set(d.ctx, stepKey(walker, n), n, 0)
 					for _, key := range farKeys(walker, n) {
-						if across {
-							tx.Incr(d.ctx, key)
-						}
+						tx.Incr(d.ctx, key)
 					}
 					return tx.Incr(d.ctx, stepKey(walker, n)+":count").Err()
 				}); err != nil {
@@ -82,7 +79,6 @@ func wantOneMoment(t *testing.T, least []int, restore ...string) (reached []int)
 	t.Helper()
 	d := newDepot(t, testcluster.Options{Nodes: 1, NoInit: true})
 	t.Log(d.cli(append([]string{"restore"}, restore...)...))
-	across := succeeds(d.client.Get(d.ctx, "across").Bool())(t)
 	for walker := range walkers {
 		var numbers []int
 		for n := range keysEach {
@@ -91,7 +87,7 @@ func wantOneMoment(t *testing.T, least []int, restore ...string) (reached []int)
 				t.Fatalf("walker %d's write %d was restored with the count %d", walker, number, count)
 			}
 			for _, key := range farKeys(walker, n) {
-				if count, _ := d.client.Get(d.ctx, key).Int(); across && count != (number-1)/keysEach+1 {
+				if count, _ := d.client.Get(d.ctx, key).Int(); count != (number-1)/keysEach+1 {
 					t.Fatalf("walker %d's write %d was restored with %s at %d", walker, number, key, count)
 				}
 			}
@@ -112,7 +108,7 @@ func wantOneMoment(t *testing.T, least []int, restore ...string) (reached []int)
 }
 
 func TestABackupIsOfOneMoment(t *testing.T) {
-	for _, level := range []format.Level{format.Level3, format.Latest} {
+	for _, level := range []format.Level{format.Oldest, format.Latest} {
 		d := newDepot(t, testcluster.Options{Nodes: 4, Partitions: 64, Level: level})
 		w := d.walk()
 		least, backups := w.now(), []string{d.backUp()}
@@ -121,9 +117,6 @@ func TestABackupIsOfOneMoment(t *testing.T) {
 		d.must(w.stop())
 		for _, dir := range backups {
 			wantOneMoment(t, least, dir)
-			if files := succeeds(os.ReadDir(dir))(t); level == format.Level3 && len(files) != 65 {
-				t.Errorf("a backup of level 3 has %d files", len(files))
-			}
 		}
 	}
 }

@@ -39,7 +39,7 @@ func holdFirst(b *buckettest.Bucket, wanted func(*buckettest.Request) bool) <-ch
 func (d *depot) startBackup(ctx context.Context) <-chan error {
 	end := make(chan error, 1)
 	go func() {
-		_, err := backup.Take(ctx, d.Client(), inBucket, backup.Options{Parallel: 8}, new(backup.Progress))
+		_, err := backup.Take(ctx, d.Client(), inBucket, 8, new(backup.Progress))
 		end <- err
 	}()
 	return end

@@ -10,19 +10,15 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sys/unix"
 
 	"example.com/baton/internal/cli/client"
-	"example.com/baton/internal/cluster/admin"
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/auth/authtest"
 	"example.com/baton/internal/testing/testcluster"
@@ -163,15 +159,11 @@ func TestNothingRunsOffLoopbackWithoutACertificateOrLeaveTo(t *testing.T) {
 		serveUntil(t, refusal, lanLogins, flag, lanHost+":7000")
 	}
 
-	options.NoInit = true // until then, the nodes might be meant for a cluster at level 3
-	c := testcluster.New(t, options)
-	_, err := c.RunCLI(ctx, "init", "--partitions", "8")
-	saying(t, err, refusal)
-	for _, n := range c.Nodes() {
+	options.Prepare = func(n *testcluster.Node) {
+		moveToLAN(n)
 		n.Flags = []string{"--allow-plaintext"}
-		noError(t, n.Restart(ctx))
 	}
-	succeeds(c.RunCLI(ctx, "init", "--partitions", "8"))(t)
+	c := testcluster.New(t, options)
 
 	saying(t, lanGateway(t, c).Restart(ctx), refusal)
 	serveUntil(t, refusal, lanLogins, "--listen", lanHost+":7000", "--join", c.Node(0).Addr)
@@ -186,63 +178,28 @@ func TestNothingRunsOffLoopbackWithoutACertificateOrLeaveTo(t *testing.T) {
 	serveUntil(t, refusal, lanLogins, "--dir", n.Dir, "--listen", n.Addr, "--allow-plaintext=false")
 }
 
-func TestAClusterInTheClearTakesUpTLSAndFinishesItsUpgradeWithoutAStop(t *testing.T) {
-	released := succeeds(testcluster.OldestRelease.Build())(t) // which may need the network
+func TestAClusterInTheClearTakesUpTLSWithoutAStop(t *testing.T) {
 	if !onOwnLAN(t) {
 		return
 	}
 	ctx, carried, options := t.Context(), capture(t), lanOptions()
 	_, show, trust := sharedCertificate(t)
-	options.Level, options.Prepare = format.Level3, func(n *testcluster.Node) {
-		moveToLAN(n)
-		n.Binary = released
-	}
+	options.Flags = append(options.Flags, "--allow-plaintext")
 	c := testcluster.New(t, options)
 	g := lanGateway(t, c)
+	g.Flags = []string{"--allow-plaintext"}
 	noError(t, g.Restart(ctx))
-	restartEach := func(flags ...string) {
-		for _, n := range c.Nodes() {
-			n.Binary, n.Flags = "", flags
-			noError(t, n.Terminate())
-			noError(t, n.Restart(ctx))
-			noError(t, c.WaitSettled(ctx))
-			shopThrough(t, redis.Options{Addr: g.Addr}, "sent in the clear")
-		}
+	for _, n := range c.Nodes() {
+		n.Flags = show
+		noError(t, n.Terminate())
+		noError(t, n.Restart(ctx))
+		noError(t, c.WaitSettled(ctx))
+		shopThrough(t, redis.Options{Addr: g.Addr}, "sent in the clear")
 	}
-	restartEach()
 	if !carried("sent in the clear") {
 		t.Fatal("the capture misses packets")
 	}
-	noError(t, c.Wait(ctx, func(s *admin.Status) bool { return len(s.Gateways) == 1 }))
-	out, err := c.RunCLI(ctx, "upgrade", "--finish")
-	saying(t, err, "cannot be finished")
-	for _, name := range []string{"n0", "n1", "n2", g.Addr + ` \(user default\)`} {
-		if !regexp.MustCompile("settings of " + name + ": .*needs a certificate").MatchString(out) {
-			t.Errorf("%s is not named in %q", name, out)
-		}
-	}
-
-	restartEach(append(show, "--allow-plaintext")...)
-	config := settingsFolder{t, t.TempDir()}
-	g.Flags = append([]string{"--config", config.write("gateway.yaml", "log-level: info")}, trust...)
+	g.Flags = append(g.Flags, trust...)
 	noError(t, g.Restart(ctx))
-	config.write("gateway.yaml", "allow-plaintext: true")
-	noError(t, syscall.Kill(g.Pid(), syscall.SIGHUP))
 	shopThrough(t, redis.Options{Addr: g.Addr}, "over links with TLS")
-	noError(t, c.Wait(ctx, func(s *admin.Status) bool { return len(s.Gateways) == 1 && len(s.Upgrade.Left) == 0 }))
-
-	peerLinks := func() (links []string) {
-		for _, n := range c.Nodes() {
-			links = append(links, strings.Fields(shellIn(t, ".", "ss -Htn state established dst "+n.PeerAddr+" | awk '{print $3 $4}'"))...)
-		}
-		return links
-	}
-	before := peerLinks()
-	succeeds(c.RunCLI(ctx, "upgrade", "--finish"))(t)
-	noError(t, c.Wait(ctx, func(s *admin.Status) bool { return s.Level == format.Level4 && s.Settled }))
-	shopThrough(t, redis.Options{Addr: g.Addr}, "at level 4")
-	kept := slices.DeleteFunc(peerLinks(), func(link string) bool { return !slices.Contains(before, link) })
-	if want := 3 * 2 * 2; len(kept) < want { // for control and for replication, from each node to each other
-		t.Errorf("%d links between nodes outlasted the raise, want %d", len(kept), want)
-	}
 }

@@ -215,7 +215,7 @@ func TestFoldersAndBackupsOfEveryFormatOpen(t *testing.T) {
 		ctx, dir := t.Context(), unpackFormat(t, version)
 		opened := testcluster.New(t, testcluster.Options{Nodes: 1, Dir: dir, NoInit: true})
 		noError(t, opened.WaitSettled(ctx))
-		level := format.Level(version).Stated()
+		level := max(format.Level(version), format.Oldest)
 		for _, name := range []string{"identity", "identity-twin"} {
 			if stamp := binary.LittleEndian.Uint32(succeeds(os.ReadFile(filepath.Join(dir, "n0", name)))(t)[8:]); stamp != uint32(level) {
 				t.Errorf("format %d: %s has version %#x, want that of level %d", version, name, stamp, level)

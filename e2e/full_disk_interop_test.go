@@ -151,7 +151,7 @@ func TestABackupWaitsForAFullDisk(t *testing.T) {
 	filler := takeLastByte(t, dir)
 	into, progress, ended := filepath.Join(t.TempDir(), "backup"), new(backup.Progress), make(chan error, 1)
 	go func() {
-		_, err := backup.Take(d.ctx, d.Client(), into, backup.Options{Parallel: 1}, progress)
+		_, err := backup.Take(d.ctx, d.Client(), into, 1, progress)
 		ended <- err
 	}()
 	soon(t, "it meets the full disk", func() bool { return progress.Obstacle.Load() != nil || len(ended) > 0 })

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/admin"
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/testing/testcluster"
 )
 
@@ -21,12 +20,8 @@ import (
 type boxOffice struct{ operator }
 
 func openBoxOffice(t *testing.T, nodes int, flags ...string) boxOffice {
-	return openBoxOfficeAt(t, format.Latest, nodes, flags...)
-}
-
-func openBoxOfficeAt(t *testing.T, level format.Level, nodes int, flags ...string) boxOffice {
 	flags = append(flags, "--history-budget", "16MiB", "--journal-size", "128MiB", "--rebuild-after", "1h")
-	c := testcluster.New(t, testcluster.Options{Nodes: nodes, Partitions: 1, Copies: 2, Level: level, Flags: flags})
+	c := testcluster.New(t, testcluster.Options{Nodes: nodes, Partitions: 1, Copies: 2, Flags: flags})
 	return boxOffice{operate(t, c)}
 }
 
@@ -125,16 +120,8 @@ func TestANodeThatWasOnlyAwayHasNoOrphans(t *testing.T) {
 }
 
 func TestHistoryIsNotTrimmedForItsAgeBeforeItIsSetAside(t *testing.T) {
-	giveUpAgingHistory(t, format.Latest)
-}
-
-func TestHistoryIsNotTrimmedForItsAgeBeforeItIsSetAsideAtLevel3(t *testing.T) {
-	giveUpAgingHistory(t, format.Level3)
-}
-
-func giveUpAgingHistory(t *testing.T, level format.Level) {
 	const age = 16 * time.Second
-	b := openBoxOfficeAt(t, level, 5, "--history-age", age.String())
+	b := openBoxOffice(t, 5, "--history-age", age.String())
 	gone := b.setOfFirst()
 	b.sell("lost")
 	b.must(onlyAt(t, gone[0]).Del(b.ctx, "lost").Err())

@@ -79,7 +79,7 @@ func TestASetThatRecoverGaveUpServesNoMore(t *testing.T) {
 }
 
 func TestANodeThatReturnsSetsAsideWhatRecoverGaveUp(t *testing.T) {
-	for _, level := range []format.Level{format.Level3, format.Level4} {
+	for _, level := range []format.Level{format.Oldest, format.Latest} {
 		t.Run(fmt.Sprint("level ", level), func(t *testing.T) {
 			c := testcluster.New(t, testcluster.Options{Nodes: 5, Partitions: 1, Copies: 2, Level: level})
 			o := operate(t, c)
@@ -94,7 +94,7 @@ func TestANodeThatReturnsSetsAsideWhatRecoverGaveUp(t *testing.T) {
 			acknowledged := o.cli("follow", "--from", "start", "--until", "now", "--json")
 			acknowledged = regexp.MustCompile(`"token":\d+,`).ReplaceAllString(acknowledged, "") // which is the follower's own
 			testcluster.KillAtOnce(set...)
-			if out := o.giveUp(set); strings.Contains(out, "make sure that the missing nodes have stopped") != (level == format.Level3) {
+			if out := o.giveUp(set); strings.Contains(out, "You must make sure") {
 				t.Errorf("recover says:\n%s", out)
 			}
 			o.setAll("kept")

@@ -21,9 +21,9 @@ import (
 	"example.com/baton/internal/testing/upgrade"
 )
 
-// releases returns the program of the oldest release, and this one's.
+// releases returns the program of the last release, and this one's.
 func releases(t *testing.T) (last, this string) {
-	return succeeds(testcluster.OldestRelease.Build())(t), succeeds(testcluster.Build(false, ""))(t)
+	return succeeds(testcluster.LastRelease.Build())(t), succeeds(testcluster.Build(false, ""))(t)
 }
 
 // sellThrough starts the cluster's current program on an on-sale through a gateway, with two consumers. The function
@@ -59,27 +59,23 @@ func sellThrough(t *testing.T, c *testcluster.Cluster, g *testcluster.Gateway) (
 	}
 }
 
-func TestAClusterOfTheOldestReleaseIsUpgradedUnderLoad(t *testing.T) {
+func TestAClusterOfTheLastReleaseIsUpgradedUnderLoad(t *testing.T) {
 	last, this := releases(t)
 	if !onOwnLAN(t) {
 		return
 	}
 	options := lanOptions()
 	options.Nodes, options.Partitions, options.Binary = 4, 64, last
+	options.Flags = append(options.Flags, "--allow-plaintext")
 	ctx, c := t.Context(), testcluster.New(t, options)
 	op, early, late := operate(t, c), lanGateway(t, c), lanGateway(t, c)
-	flagsOf := map[string][]string{this: {"--allow-plaintext"}}
 	step := func(node int, program string) {
 		t.Helper()
-		c.Node(node).Flags = flagsOf[program]
 		noError(t, upgrade.Step(ctx, c, c.Node(node), program))
 	}
 	start := func(g *testcluster.Gateway, program string) {
 		t.Helper()
-		g.Binary, g.Flags = program, flagsOf[program]
-		if program == this {
-			g.Flags = append([]string{testcluster.HandoverFlag}, g.Flags...)
-		}
+		g.Binary, g.Flags = program, []string{testcluster.HandoverFlag, "--allow-plaintext"}
 		noError(t, g.Restart(ctx))
 	}
 	start(early, this)
@@ -115,19 +111,24 @@ func TestAClusterOfTheOldestReleaseIsUpgradedUnderLoad(t *testing.T) {
 	start(late, this)
 	endLate = sellThrough(t, c, late)
 	op.await("nothing is left", func(s *admin.Status) bool { return len(s.Upgrade.Left) == 0 })
-	op.says("finished: the cluster is at format level 4", "upgrade", "--finish")
+	op.says("finished: the cluster is at format level 5", "upgrade", "--finish")
 	noError(t, c.WaitSettled(ctx))
 	step(1, this)
 	replace(t, late)()
 	endEarly()
 	endLate()
-	op.says("on 4 nodes, format level 4\n", "status")
+	op.says("on 4 nodes, format level 5\n", "status")
 	wantCleanLogs(t, c)
 }
 
-// The last release has this one's format level, so the way back never closes.
-func TestAClusterOfTheLastReleaseIsUpgradedUnderLoadAndGoesBack(t *testing.T) {
-	last, this := succeeds(testcluster.LastRelease.Build())(t), succeeds(testcluster.Build(false, ""))(t)
+func TestAClusterOfEachReleaseIsRolledForwardAndBackUnderLoad(t *testing.T) {
+	for _, release := range testcluster.Releases {
+		t.Run(release.Name, func(t *testing.T) { rollForwardAndBack(t, release) })
+	}
+}
+
+func rollForwardAndBack(t *testing.T, release testcluster.Release) {
+	last, this := succeeds(release.Build())(t), succeeds(testcluster.Build(false, ""))(t)
 	ctx, c := t.Context(), testcluster.New(t, testcluster.Options{Nodes: 4, Partitions: 64, Binary: last})
 	op, g, dir := operate(t, c), succeeds(c.StartGateway(ctx, testcluster.HandoverFlag))(t), t.TempDir()
 	noError(t, appOf(t, c).Set(ctx, "seat", "ada", 0).Err())
@@ -143,7 +144,7 @@ func TestAClusterOfTheLastReleaseIsUpgradedUnderLoadAndGoesBack(t *testing.T) {
 			}
 		}
 		op.await("every node and gateway has changed its release", func(s *admin.Status) bool {
-			behind := func(version string) bool { return (version == testcluster.LastRelease.Name) != (program == last) }
+			behind := func(version string) bool { return (version == release.Name) != (program == last) }
 			return !slices.ContainsFunc(s.Nodes, func(n admin.Node) bool { return behind(n.Version) }) &&
 				len(s.Gateways) == 1 && !behind(s.Gateways[0].Version)
 		})
@@ -158,7 +159,7 @@ func TestAClusterOfTheLastReleaseIsUpgradedUnderLoadAndGoesBack(t *testing.T) {
 	restored := testcluster.New(t, testcluster.Options{Nodes: 1, NoInit: true, Binary: last})
 	succeeds(restored.RunCLI(ctx, "restore", dir+"/new"))(t)
 	if seat := succeeds(appOf(t, restored).Get(ctx, "seat").Result())(t); seat != "ada" {
-		t.Errorf("the last release restores the seat as %s's", seat)
+		t.Errorf("the earlier release restores the seat as %s's", seat)
 	}
 }
 
@@ -171,9 +172,9 @@ func wantCleanLogs(t *testing.T, c *testcluster.Cluster) {
 	}
 }
 
-func TestTheOldestReleaseIsRefusedOnceTheUpgradeIsFinished(t *testing.T) {
+func TestTheLastReleaseIsRefusedOnceTheUpgradeIsFinished(t *testing.T) {
 	last, this := releases(t)
-	ctx, c := t.Context(), testcluster.New(t, testcluster.Options{Nodes: 3, Partitions: 8, Level: format.Level3})
+	ctx, c := t.Context(), testcluster.New(t, testcluster.Options{Nodes: 3, Partitions: 8, Level: format.Oldest})
 	op, g := operate(t, c), succeeds(c.NewGateway("--timeout", "300ms"))(t)
 	g.Binary = last
 	noError(t, g.Restart(ctx))
@@ -209,12 +210,12 @@ func TestTheOldestReleaseIsRefusedOnceTheUpgradeIsFinished(t *testing.T) {
 	n := c.Node(0)
 	noError(t, n.Terminate())
 	n.Binary = last
-	saying(t, n.Restart(ctx), "format version 4 is unknown")
+	saying(t, n.Restart(ctx), "format version 5 is unknown")
 	n.Binary = this
 	op.bounce(0)
 
 	c.UseBinary(last)
-	logs(succeeds(c.AddNode(ctx))(t), "a node whose release stops at level 3 must be upgraded")
+	logs(succeeds(c.AddNode(ctx))(t), "a node whose release stops at level 4 must be upgraded")
 	if nodes := op.status().Nodes; len(nodes) != 3 {
 		t.Errorf("the cluster has %d nodes", len(nodes))
 	}
@@ -223,7 +224,7 @@ func TestTheOldestReleaseIsRefusedOnceTheUpgradeIsFinished(t *testing.T) {
 	}
 }
 
-func TestBackupsGoBackToTheOldestReleaseUntilTheUpgradeIsFinished(t *testing.T) {
+func TestBackupsGoBackToTheLastReleaseUntilTheUpgradeIsFinished(t *testing.T) {
 	last, this := releases(t)
 	ctx, c := t.Context(), testcluster.New(t, testcluster.Options{Nodes: 3, Partitions: 8, Binary: last})
 	op, dir := operate(t, c), t.TempDir()
@@ -240,20 +241,19 @@ func TestBackupsGoBackToTheOldestReleaseUntilTheUpgradeIsFinished(t *testing.T) 
 	}
 	c.UseBinary(this)
 	for _, n := range c.Nodes() {
-		op.refuses("upgrade them, or pass --snapshots-only", "backup", dir+"/refused")
-		op.cli("backup", "--snapshots-only", dir+"/before-"+n.Name)
+		op.cli("backup", dir+"/before-"+n.Name)
 		noError(t, upgrade.Step(ctx, c, n, this))
 	}
-	op.cli("backup", dir+"/level3")
-	op.cli("upgrade", "--finish")
 	op.cli("backup", dir+"/level4")
+	op.cli("upgrade", "--finish")
+	op.cli("backup", dir+"/level5")
 	c.UseBinary(last)
 	op.refuses("too old", "backup", dir+"/refused")
 
 	noError(t, restore("/before-n2", last, last))
-	noError(t, restore("/level3", last, last))
-	noError(t, restore("/level3", this, this, last))
-	noError(t, restore("/level4", this, this))
-	saying(t, restore("/level4", last, last), "format version 4 is unknown")
-	saying(t, restore("/level4", this, this, last), "the backup has format level 4")
+	noError(t, restore("/level4", last, last))
+	noError(t, restore("/level4", this, this, last))
+	noError(t, restore("/level5", this, this))
+	saying(t, restore("/level5", last, last), "format version 5 is unknown")
+	saying(t, restore("/level5", this, this, last), "the restore needs format level 5")
 }

@@ -22,7 +22,6 @@ func TestARestoreToAMomentKeepsTransactionsWhole(t *testing.T) {
 	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 16})
 	w := d.walk()
 	least, dir := w.now(), d.backUp()
-	d.refuses("half of a transaction", "backup", t.TempDir(), "--snapshots-only")
 	goOn := func() {
 		from := w.now()[0]
 		soon(t, "the walk goes on", func() bool { return w.now()[0] > from+keysEach })

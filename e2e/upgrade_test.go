@@ -38,7 +38,7 @@ func TestACrashedClusterOfEachReleaseIsUpgradedThroughKills(t *testing.T) {
 	if *writeCluster != "" {
 		keep(t, clusterArchive(filepath.Base(*writeCluster)), makeClusterArchive(t, *writeCluster))
 	}
-	for _, release := range []string{"679f921", "70cda98", "1b2439f8", "50838410"} {
+	for _, release := range []string{"679f921", "70cda98", "1b2439f8", "50838410", "e4f9a9eb"} {
 		t.Run(release, func(t *testing.T) { upgradeThroughKills(t, clusterArchive(release)) })
 	}
 }
@@ -59,16 +59,16 @@ func upgradeThroughKills(t *testing.T, archive string) {
 
 // The first release's baton backup, which names no format, knows only database 0. It would report success without the others.
 func TestABackupProgramOlderThanTheFormatLevelIsRefused(t *testing.T) {
-	c := testcluster.New(t, testcluster.Options{Nodes: 1, Partitions: 1, Level: format.Level3})
+	c := testcluster.New(t, testcluster.Options{Nodes: 1, Partitions: 1, Level: format.Oldest})
 	start := func(level ...any) error {
 		return appOf(t, c).Do(t.Context(), append([]any{"BATON", "BACKUP", 0, "START"}, level...)...).Err()
 	}
-	for _, level := range [][]any{nil, {2}} {
+	for _, level := range [][]any{nil, {2}, {3}} {
 		if err := start(level...); err == nil || !strings.Contains(err.Error(), "too old") {
 			t.Errorf("format %v gave %v", level, err)
 		}
 	}
-	noError(t, start(3))
+	noError(t, start(4))
 	cache := wire.Dial(t, c.Node(0).Addr, 2)
 	cache.Want("+OK", "SELECT", "1")
 	cache.Want("+OK", "SET", "key", "value")

@@ -39,7 +39,7 @@ type rolling struct {
 // Rolling returns that benchmark.
 func Rolling() *cobra.Command {
 	r, flags := &rolling{}, pflag.NewFlagSet("rolling", pflag.ContinueOnError)
-	flags.IntVar(&r.rounds, "rounds", 3, "how often to go back to "+testcluster.OldestRelease.Name+" and upgrade again")
+	flags.IntVar(&r.rounds, "rounds", 3, "how often to go back to "+testcluster.LastRelease.Name+" and upgrade again")
 	flags.IntVar(&r.handovers, "handovers", 5, "how often the gateway hands over, after the finish")
 	flags.Float64Var(&r.rate, "rate", 0, "operations a second (default: --share of the cluster's peak)")
 	flags.Float64Var(&r.share, "share", 0.7, "the part of the peak to offer")
@@ -49,7 +49,7 @@ func Rolling() *cobra.Command {
 }
 
 func (r *rolling) run(ctx context.Context, machine *rig.Rig) error {
-	last, err := testcluster.OldestRelease.Build()
+	last, err := testcluster.LastRelease.Build()
 	if err != nil {
 		return err
 	}

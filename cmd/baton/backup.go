@@ -49,7 +49,6 @@ moment, writes wait for one round trip from this program to the nodes.`,
 		Example: "  baton backup /backups/monday\n  baton backup /backups/monday --verify",
 	}
 	onlyVerify := cmd.Flags().Bool("verify", false, "check the backup or archive in DEST, and need no cluster")
-	snapshotsOnly := cmd.Flags().Bool("snapshots-only", false, "leave each partition at a moment of its own, as nodes of the previous release need")
 	return transferCommand(cmd, func(ctx context.Context, o *operator.Operator, dir string, parallel int) error {
 		if *onlyVerify {
 			b, err := verify(ctx, o, backup.Open, dir, nil, parallel)
@@ -59,7 +58,7 @@ moment, writes wait for one round trip from this program to the nodes.`,
 			return err
 		}
 		m, err := showing(o, "backed up", func(p *backup.Progress) (*backup.Manifest, error) {
-			return backup.Take(ctx, o.Client, dir, backup.Options{Parallel: parallel, SnapshotsOnly: *snapshotsOnly}, p)
+			return backup.Take(ctx, o.Client, dir, parallel, p)
 		})
 		switch left, untidy := errors.AsType[backup.LeftoverError](err); {
 		case err == nil && m.Stretch != nil: // only the snapshots' keys have been counted

@@ -12,7 +12,6 @@ import (
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cli/follow"
 	"example.com/baton/internal/cluster/admin"
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/storage/history"
 )
 
@@ -148,7 +147,7 @@ that have not come back are given up, and every unknown name is new.`,
 			return err
 		}
 		cfg.Name = args[0]
-		if history.IsArchiveName(cfg.Name) && len(cfg.Databases) == 0 && status.Level >= format.Level4 {
+		if history.IsArchiveName(cfg.Name) && len(cfg.Databases) == 0 {
 			if err := client.New(login).Persist(cmd.Context(), admin.Request{Op: admin.OpForgetArchive, Archive: cfg.Name}, nil, func() {}); err != nil {
 				return err
 			}

@@ -17,7 +17,6 @@ type addresses struct {
 	identity               // as on disk
 	edition         uint64 // of the address book in it
 	saving, failing bool
-	aheadMs         *int64 // what the identity should have
 
 	claim   peer.Claim // the node's own, which the book gets only once it is saved
 	claimed func()     // nil unless that is awaited
@@ -28,7 +27,7 @@ func (m *member) startFinder(id *identity) error {
 	book := &m.endpoint.Book
 	book.Learn(id.Claims...)
 	book.MarkSaved(book.Edition())
-	m.saved = addresses{identity: *id, edition: book.Edition(), aheadMs: id.AheadMs}
+	m.saved = addresses{identity: *id, edition: book.Edition()}
 	m.finder = finder.New(finder.Config{
 		Endpoint: m.endpoint, Loop: m.control, Home: id.Directory.Node(id.Node).PeerAddr, Claimed: id.Claimed,
 		Map: m.view.Load, Seeds: func() []string { return *m.seeds.Load() }, Save: m.saveClaim, Led: m.led, Fail: m.fail, Log: m.cfg.Log,
@@ -59,12 +58,6 @@ func (m *member) saveClaim(c peer.Claim, saved func()) {
 	m.saveAddresses()
 }
 
-// SaveClock keeps how far the steady clock is ahead of the wall clock.
-func (m *member) SaveClock(aheadMs int64) {
-	m.saved.aheadMs = &aheadMs
-	m.saveAddresses()
-}
-
 func sameDirectory(a, b *partmap.Map) bool {
 	sameNode := func(a, b *partmap.Node) bool { return a.PeerAddr == b.PeerAddr && a.Voter == b.Voter }
 	return a.Settings == b.Settings && a.Level() == b.Level() && slices.EqualFunc(a.Nodes, b.Nodes, sameNode)
@@ -81,11 +74,10 @@ func (m *member) saveAddresses() {
 		id.Directory = view.Directory(id.Node)
 		book.Forget(func(id partmap.NodeID) bool { return id <= view.LastNode && view.Node(id) == nil })
 	}
-	id.AheadMs = s.aheadMs
 	claims, edition := book.Since(0)
 	if id.Claims = claims; claimed != nil {
 		id.Claims, id.Claimed = append(id.Claims, s.claim), s.claim.Serial
-	} else if edition == s.edition && id.AheadMs == s.AheadMs && sameDirectory(id.Directory, s.Directory) {
+	} else if edition == s.edition && sameDirectory(id.Directory, s.Directory) {
 		return
 	}
 	s.saving = true

@@ -48,7 +48,8 @@ func (n *Node) Admin(q admin.Request) (any, error) {
 	case admin.OpVote:
 		return m.agent.Vote(), nil
 	case admin.OpRemap:
-		return nil, m.agent.Remap(q.Epoch)
+		m.agent.Remap(q.Epoch)
+		return nil, nil
 	case admin.OpFinishUpgrade:
 		return nil, m.finishUpgrade(q.Despite)
 	case admin.OpScrub:
@@ -60,10 +61,8 @@ func (n *Node) Admin(q admin.Request) (any, error) {
 	case admin.OpLog:
 		return m.failoverLog(q.Partition)
 	case admin.OpRecover:
-		if q.ToolLevel == format.Level3 && max(m.view.Load().Level(), n.folder.Level()) >= format.Level4 {
-			if err := m.tools.admit(q.DryRun); err != nil {
-				return nil, err
-			}
+		if q.ToolLevel == format.Level3 { // it may not look for torn transactions
+			return nil, errors.New("this baton program is too old for a recovery: use the nodes' release")
 		}
 	}
 	r := m.agent.Call(m.agent.Controller(), agent.Request{Admin: &q})

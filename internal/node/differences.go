@@ -84,13 +84,11 @@ func (m *member) addDifferences(s *admin.Status, censuses []*agent.Census, userN
 	s.Problems, s.Healthy = append(s.Problems, problems...), s.Healthy && len(problems) == 0
 }
 
-// sameSettings groups nodes by their digests, largest group first. One of release 0.3 gives none.
+// sameSettings groups nodes by their digests, largest group first.
 func sameSettings(censuses []*agent.Census) [][]partmap.NodeID {
 	byDigest := map[uint64][]partmap.NodeID{}
 	for _, c := range censuses {
-		if c.SharedDigest != 0 {
-			byDigest[c.SharedDigest] = append(byDigest[c.SharedDigest], c.Node)
-		}
+		byDigest[c.SharedDigest] = append(byDigest[c.SharedDigest], c.Node)
 	}
 	return slices.SortedFunc(maps.Values(byDigest), func(a, b []partmap.NodeID) int {
 		return cmp.Or(len(b)-len(a), cmp.Compare(slices.Min(a), slices.Min(b)))

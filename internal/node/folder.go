@@ -37,7 +37,6 @@ type folder struct {
 	host     host.Host
 	log      *slog.Logger
 	scrubber *scrub.Scrubber
-	mayRise  func(format.Level) error // if set, is asked before each stamp
 
 	writing  atomic.Bool
 	saved    atomic.Pointer[savedIdentity]
@@ -82,8 +81,8 @@ func readIdentityFile(disk host.Disk, name string) (found identityFile) {
 	return found
 }
 
-// open returns the folder's identity, or nil for a new folder. It upgrades a
-// folder of format 1, and mends an identity file that is damaged from the other.
+// open returns the folder's identity, or nil for a new folder. It upgrades a folder
+// of formats 1 to 3, and mends an identity file that is damaged from the other.
 func (f *folder) open() (*identity, error) {
 	disk := f.host.Disk()
 	if err := blockfile.RemoveTemporaries(disk); err != nil {
@@ -122,7 +121,7 @@ func (f *folder) open() (*identity, error) {
 			f.scrubber.Found(file.err)
 		}
 		if file.err == nil {
-			f.level.Store(uint32(max(f.Level(), file.stamp.Level())))
+			f.level.Store(uint32(max(f.Level(), file.stamp.Level(), format.Oldest)))
 		}
 		whole = whole && file.labelled && bytes.Equal(file.block, chosen.block)
 	}
@@ -194,7 +193,7 @@ func (f *folder) saveIdentity(id *identity) error {
 	return f.write()
 }
 
-// Level implements peer.Folder.
+// Level implements peer.Folder. A new folder is at Level3, so that it raises no cluster that it asks to join.
 func (f *folder) Level() format.Level { return format.Level(f.level.Load()).Stated() }
 
 // Stamp implements peer.Folder. A folder that has no identity yet gets the stamp with it.
@@ -202,11 +201,6 @@ func (f *folder) Stamp(level format.Level) error {
 	defer f.lock()()
 	if level <= f.Level() {
 		return nil
-	}
-	if f.mayRise != nil {
-		if err := f.mayRise(level); err != nil {
-			return err
-		}
 	}
 	if f.saved.Load() != nil {
 		unreadable := func(name string) bool { return readIdentityFile(f.host.Disk(), name).err != nil }

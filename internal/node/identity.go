@@ -11,6 +11,6 @@ type identity struct {
 	Directory *partmap.Map
 	Claims    []peer.Claim `cbor:",omitempty"` // its address book
 	Claimed   uint64       `cbor:",omitempty"` // the serial of the last claim that was made from this folder
-	// AheadMs is how far its steady clock was ahead of its wall clock. It is nil while that has always been the map's skew.
+	// AheadMs is how far its steady clock was ahead of its wall clock. Only format level 3 kept that here.
 	AheadMs *int64 `cbor:",omitempty"`
 }

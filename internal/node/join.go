@@ -33,10 +33,6 @@ func (n *Node) create(q *admin.Init) error {
 	case q.Level != 0 && (q.Level < format.Oldest || q.Level > format.Latest):
 		return fmt.Errorf("this release runs at format levels %d to %d", format.Oldest, format.Latest)
 	}
-	level := cmp.Or(q.Level, format.Latest)
-	if err := n.cfg.mayRunAt(level); err != nil {
-		return err
-	}
 	goal := partmap.Goal{Copies: q.Copies, MinCopies: q.MinCopies}
 	if err := goal.Check(q.Nodes); err != nil {
 		return err
@@ -58,7 +54,7 @@ func (n *Node) create(q *admin.Init) error {
 		s.RestoredMs, s.SkewMs = q.TimeMs, q.SkewMs
 	}
 	m := partmap.New(s, n.cfg.Profile, n.boot)
-	m.BeginAt(level)
+	m.BeginAt(cmp.Or(q.Level, format.Latest))
 	if len(q.Bytes) > m.AllPartitions() || slices.ContainsFunc(q.Bytes, func(bytes int64) bool { return bytes < 0 || bytes > 1<<44 }) {
 		return errors.New("the sizes of the backup's partitions are out of range")
 	}
@@ -83,7 +79,7 @@ func (n *Node) settle(id *identity, first *partmap.Map) (err error) {
 		err = consensus.Join(n.host, partmap.Member{Node: id.Node, Boot: n.boot}, id.Directory)
 	}
 	if err == nil {
-		err = n.folder.Stamp(id.Directory.Level())
+		err = n.folder.Stamp(max(id.Directory.Level(), format.Oldest))
 	}
 	if err == nil {
 		err = n.folder.saveIdentity(id)
@@ -133,26 +129,24 @@ func (n *Node) seek() {
 type seed struct {
 	addr    string
 	cluster partmap.ID
+	level   format.Level // of its folder
 	err     error
 }
 
-// survey returns the seeds at which a cluster answers, or an error if they are not all of one.
-func (n *Node) survey(addrs []string, complain func(addr string, err error)) ([]seed, error) {
+// greet finds out who answers at some of the addresses.
+func greet(e *peer.Endpoint, addrs []string) []seed {
 	const most = 16
-	if len(addrs) == 1 {
-		return []seed{{addr: addrs[0]}}, nil // there is nothing to compare it with
-	}
 	seeds := make([]seed, min(len(addrs), most))
 	var left atomic.Int32
 	left.Store(int32(len(seeds)))
-	done, first := n.host.NewSignal(), int(n.host.Random()>>33)
+	done, first := e.Host.NewSignal(), int(e.Host.Random()>>33)
 	for i := range seeds {
 		s := &seeds[i]
 		s.addr = addrs[(first+i)%len(addrs)]
-		n.host.Go(func() {
+		e.Host.Go(func() {
 			var c *peer.Conn
-			if c, s.err = n.outsider.Dial(s.addr, 0, peer.Join); s.err == nil {
-				s.cluster = c.Remote.Cluster
+			if c, s.err = e.Dial(s.addr, 0, peer.Join); s.err == nil {
+				s.cluster, s.level = c.Remote.Cluster, c.Floor
 				_ = c.Close()
 			}
 			if left.Add(-1) == 0 {
@@ -163,7 +157,15 @@ func (n *Node) survey(addrs []string, complain func(addr string, err error)) ([]
 	if len(seeds) > 0 {
 		done.Wait(host.Forever)
 	}
-	seeds = slices.DeleteFunc(seeds, func(s seed) bool {
+	return seeds
+}
+
+// survey returns the seeds at which a cluster answers, or an error if they are not all of one.
+func (n *Node) survey(addrs []string, complain func(addr string, err error)) ([]seed, error) {
+	if len(addrs) == 1 {
+		return []seed{{addr: addrs[0]}}, nil // there is nothing to compare it with
+	}
+	seeds := slices.DeleteFunc(greet(n.outsider, addrs), func(s seed) bool {
 		if s.err != nil {
 			complain(s.addr, s.err)
 		}
@@ -187,8 +189,8 @@ func (n *Node) ask(s seed) (*agent.Response, error) {
 	if s.cluster != 0 && c.Remote.Cluster != s.cluster {
 		return nil, errors.New("the address leads to more than one cluster")
 	}
-	if err := n.reach(c.Floor); err != nil {
-		return nil, err
+	if c.Floor < format.Oldest {
+		return nil, format.ErrRetired
 	}
 	c.SetTimeout(5 * time.Second)
 	if err := c.SendValue(&partmap.Node{Profile: n.cfg.Profile, Boot: n.boot}); err != nil {

@@ -1,45 +1,17 @@
 package node
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"strings"
 
 	"example.com/baton/internal/cluster/admin"
-	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/control/agent"
 	"example.com/baton/internal/format"
 )
 
 // program describes the program that the node runs.
 func (n *Node) program() admin.Program {
-	p := admin.Program{Version: n.cfg.Version, MaxLevel: format.Latest}
-	if err := n.cfg.mayRunAt(format.Latest); err != nil {
-		p.Obstacle = err.Error()
-	}
-	return p
-}
-
-// findPrograms fills in the censuses that name no program. Each is from a node of release 0.3, or has been passed on
-// by one, which drops the fields that it does not know. Asking directly tells those apart.
-func (m *member) findPrograms(censuses []*agent.Census) {
-	unnamed := map[partmap.NodeID]*agent.Census{}
-	q := agent.Request{Scope: agent.Named}
-	for _, c := range censuses {
-		if c.Program == nil {
-			unnamed[c.Node], q.Nodes = c, append(q.Nodes, c.Node)
-		}
-	}
-	if len(unnamed) == 0 {
-		return
-	}
-	for _, direct := range m.agent.Call(m.Self(), q).Censuses {
-		if c := unnamed[direct.Node]; c != nil {
-			c.Program = cmp.Or(direct.Program, &admin.Program{Version: admin.ReleaseBeforeLevels, MaxLevel: format.Level3})
-			c.FolderLevel, c.Gateways, c.SharedDigest = direct.FolderLevel.Stated(), direct.Gateways, direct.SharedDigest
-		}
-	}
+	return admin.Program{Version: n.cfg.Version, MaxLevel: format.Latest}
 }
 
 // finishUpgrade stamps this node's folder, if every node and gateway is ready. The rest follows by itself.

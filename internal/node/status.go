@@ -41,7 +41,6 @@ func (m *member) status(keyNames bool) *admin.Status {
 	if r.Err() != nil {
 		leader, r = 0, m.agent.Call(m.Self(), agent.Request{Scope: agent.Everyone})
 	}
-	m.findPrograms(r.Censuses)
 	s := composeStatus(m.view.Load(), leader, r.Censuses)
 	s.Gateways, s.Keys = gateways(r.Censuses), standingOut(r.Censuses, keyNames)
 	s.Upgrade = s.PlanUpgrade()

@@ -32,7 +32,7 @@ func newSuffix() string { return fmt.Sprintf("-%016x", rand.Uint64()) }
 // writeFile stores a partition's snapshot, and describes it. An earlier file stays until this one is whole.
 //
 // Each try has a name of its own, since an upload that was given up can still land. A backup in a folder, which alone has
-// no prefix, keeps the plain names that releases of format level 3 read. A write there is over when it returns.
+// no prefix, keeps plain names. A write there is over when it returns.
 func (m *Manifest) writeFile(ctx context.Context, p int, progress *Progress, snapshot blocks) (f File, err error) {
 	var suffix string
 	if m.Prefix != "" {

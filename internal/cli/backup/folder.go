@@ -3,7 +3,7 @@
 // A backup is one snapshot for each partition, the records from those up to a mark, and a manifest that is written last:
 //
 //	partition-00000 …  block files of history.SnapshotFormat, as a node keeps them
-//	records-…          bundles, which below format level 4 are merged into the snapshots
+//	records-…          bundles
 //	manifest           a block file with one Manifest, as CBOR
 //
 // Block checksums find damage within a file. Its label shows a file that belongs to another partition or
@@ -135,11 +135,6 @@ func (m *Manifest) fileLabel(p int) blockfile.Label {
 }
 
 func (m *Manifest) write(ctx context.Context, name string) error {
-	if m.Level < format.Level4 {
-		for _, p := range m.partitions() {
-			m.file(p).Place = place{}
-		}
-	}
 	return writeValue(ctx, m.store, name, m.label(), m.Level, m)
 }
 

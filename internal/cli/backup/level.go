@@ -18,7 +18,7 @@ func (m *Manifest) noteLevel(ctx context.Context, source *client.Client) error {
 		if status == nil || status.Cluster != m.Cluster {
 			return false
 		}
-		m.Level = status.Level.Stated()
+		m.Level = max(status.Level, format.Oldest)
 		if u := status.Upgrade; u != nil && u.Finishing {
 			m.Level = u.To
 		}
@@ -32,22 +32,12 @@ func (m *Manifest) noteLevel(ctx context.Context, source *client.Client) error {
 
 // levelOn returns the level at which the backup is restored onto some nodes: the latest that all of them know.
 func (m *Manifest) levelOn(nodes []admin.Node) (format.Level, error) {
-	level := format.Latest
+	level, needed := format.Latest, max(m.Level, format.Oldest)
 	for _, n := range nodes {
 		level = min(level, n.MaxLevel.Stated())
-		if level < m.Level {
-			return 0, fmt.Errorf("the backup has format level %d, and the release on %s knows only %d: upgrade that node", m.Level, n.Addr, level)
+		if level < needed {
+			return 0, fmt.Errorf("the restore needs format level %d, and the release on %s knows only %d: upgrade that node", needed, n.Addr, level)
 		}
 	}
 	return level, nil
-}
-
-// checkMarks fails at once if a mark would fail after all the snapshots were taken.
-func checkMarks(status *admin.Status) error {
-	for _, n := range status.Nodes {
-		if status.Level == 0 || n.MaxLevel == format.Level3 && n.Actives > 0 {
-			return errOldNode
-		}
-	}
-	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cli/client/clienttest"
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/format"
 )
 
 func restoreOnto(t *testing.T, dir string, addrs ...string) error {
@@ -23,6 +24,8 @@ func restoreOnto(t *testing.T, dir string, addrs ...string) error {
 	_, err = Restore(ctx, client.New(client.Options{Addrs: addrs}), m, admin.Init{Nodes: len(addrs), Copies: 1}, 1, new(Progress))
 	return err
 }
+
+var thisRelease = admin.Program{MaxLevel: format.Latest}
 
 // restoredStatus is that of a cluster which has all of smallBackup.
 func restoredStatus(backup string, nodes int) admin.Status {
@@ -41,9 +44,9 @@ func TestARestoreLoadsNothingIntoAClusterThatAnotherMade(t *testing.T) {
 		case q.Op == admin.OpStatus:
 			return restoredStatus("another", 1), nil
 		case asked.Swap(true):
-			return admin.Node{Cluster: "c"}, nil
+			return admin.Node{Cluster: "c", Program: thisRelease}, nil
 		}
-		return admin.Node{}, nil
+		return admin.Node{Program: thisRelease}, nil
 	})
 	if err := restoreOnto(t, dir, addr); err == nil || !strings.Contains(err.Error(), "not made from this backup") {
 		t.Errorf("it ended with %v", err)
@@ -65,13 +68,13 @@ func TestARestoreWaitsForNodesThatRestart(t *testing.T) {
 		case q.Op == admin.OpStatus:
 			return restoredStatus(m.ID.String(), 2), nil
 		}
-		return admin.Node{Name: "first", Cluster: "c"}, nil
+		return admin.Node{Name: "first", Cluster: "c", Program: thisRelease}, nil
 	})
 	second := clienttest.Listen(t, "", func(q admin.Request) (any, error) {
 		if q.Op == admin.OpJoin {
 			told.Add(1)
 		}
-		return admin.Node{Name: "second"}, nil
+		return admin.Node{Name: "second", Program: thisRelease}, nil
 	})
 	if err := restoreOnto(t, dir, first, second); err != nil {
 		t.Error(err)
@@ -88,13 +91,13 @@ func TestARestoreCarriesOnWhenItsFirstNodeHasLostItsDisk(t *testing.T) {
 				return nil, errors.New("ERR not in a cluster")
 			}
 			told.CompareAndSwap(false, q.Op == admin.OpJoin)
-			return admin.Node{Name: "empty"}, nil
+			return admin.Node{Name: "empty", Program: thisRelease}, nil
 		})
 		member := clienttest.Listen(t, "", func(q admin.Request) (any, error) {
 			if q.Op == admin.OpStatus {
 				return restoredStatus(backup, 2), nil
 			}
-			return admin.Node{Name: "member", Cluster: "c"}, nil
+			return admin.Node{Name: "member", Cluster: "c", Program: thisRelease}, nil
 		})
 		if err := restoreOnto(t, dir, empty, member); (err == nil) != ours || told.Load() != ours {
 			t.Errorf("in a cluster of backup %s: told to join %t, %v", backup, told.Load(), err)

@@ -12,54 +12,31 @@ import (
 	"example.com/baton/internal/cli/objects"
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/format"
 )
 
 // mostRounds is how often a partition's snapshot is taken, if the changes after it keep being trimmed before they are read.
 const mostRounds = 3
 
-var errNeedsMark = errors.New("from format level 4 on, --snapshots-only could keep half of a transaction across partitions: leave it out")
-
-// Options say how a backup is taken.
-type Options struct {
-	Parallel int // partitions at once
-	// SnapshotsOnly leaves each partition at the moment of its own snapshot. It needs no history, and pauses no write.
-	// It is off because a restore can then have a ticket without its sale. Turn it on only while some nodes
-	// run the previous release. Format level 4 refuses it, since it would tear transactions across partitions. See journal/marks.md.
-	SnapshotsOnly bool
-}
-
-// Take backs a running cluster up into dest, which must be new or empty. If it fails it removes its files.
-func Take(ctx context.Context, c *client.Client, dest string, o Options, progress *Progress) (*Manifest, error) {
+// Take backs a running cluster up into dest, which must be new or empty, some partitions at once. If it fails it removes its files.
+func Take(ctx context.Context, c *client.Client, dest string, parallel int, progress *Progress) (*Manifest, error) {
 	began := time.Now()
 	store, err := objects.Open(dest)
 	if err != nil {
 		return nil, err
 	}
 	c, status, err := findCluster(ctx, c)
-	if err == nil && !o.SnapshotsOnly {
-		err = checkMarks(status)
-	} else if err == nil && status.Level >= format.Level4 {
-		err = errNeedsMark
-	}
 	if err != nil {
 		return nil, err
 	}
-	k, m := newMarker(c, status, o.Parallel, progress), newManifest(store, status, began)
+	k, m := newMarker(c, status, parallel, progress), newManifest(store, status, began)
 	defer k.close()
 	return m, m.fill(ctx, func() error {
 		err := k.snapshots(ctx, status, m, m.partitions())
-		if err == nil && !o.SnapshotsOnly {
+		if err == nil {
 			err = m.bringToMark(ctx, k)
 		}
 		if err == nil {
 			err = m.noteLevel(ctx, c.Widened(status))
-		}
-		if err == nil && !m.Marked && m.Level >= format.Level4 { // the upgrade was finished meanwhile
-			err = errNeedsMark
-		}
-		if err == nil && m.Stretch != nil && m.Level < format.Level4 {
-			err = m.merge(ctx, o.Parallel, progress)
 		}
 		return err
 	})
@@ -93,22 +70,6 @@ func (m *Manifest) bringToMark(ctx context.Context, k *marker) error {
 	}
 }
 
-// merge brings the snapshots themselves up to the mark, since releases of format level 3 know no bundles.
-func (m *Manifest) merge(ctx context.Context, parallel int, progress *Progress) error {
-	b := &Backup{Manifest: m, snapshots: m.clone(), states: map[int]*state{}}
-	defer b.Close()
-	if err := b.gather(ctx, parallel, progress); err != nil {
-		return err
-	}
-	m.Stretch = nil
-	return inParallel(ctx, parallel, m.partitions(), func(ctx context.Context, _, p int) error {
-		if b.states[p].changes == nil {
-			return nil
-		}
-		return m.rewrite(ctx, p, progress, &b.states[p].base, func(add func([]byte) error) (int64, error) { return b.keys(ctx, p, add) })
-	})
-}
-
 func findCluster(ctx context.Context, c *client.Client) (*client.Client, *admin.Status, error) {
 	c, err := c.OneCluster(ctx, client.IdentityPatience)
 	if err != nil {
@@ -117,6 +78,8 @@ func findCluster(ctx context.Context, c *client.Client) (*client.Client, *admin.
 	status, err := c.StatusOfAllDatabases(ctx)
 	if err == nil && len(status.Partitions) == 0 {
 		err = fmt.Errorf("the cluster has no partitions yet: %s", client.Describe(status, nil))
+	} else if err == nil {
+		err = status.CheckLevel()
 	}
 	return c, status, err
 }

@@ -7,11 +7,10 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/admin"
-	"example.com/baton/internal/format"
 )
 
 // describe says what a forced recovery would keep, and what it would give up.
-func (o *Operator) describe(losses []admin.Loss, level format.Level) {
+func (o *Operator) describe(losses []admin.Loss) {
 	o.describeRivals(losses)
 	if admin.CheckDecided(losses) != nil {
 		return
@@ -29,12 +28,9 @@ func (o *Operator) describe(losses []admin.Loss, level format.Level) {
 	o.printf("%s can restart from these copies. The cluster then gives up any later change, even if it was\n"+
 		"acknowledged, and consumers that saw one are told to roll back. A node that returns sets such changes aside,\n"+
 		"and baton orphans reads them.\n", count(len(rows)-1, "partition"))
-	if level < format.Level4 {
-		o.printf("Until the upgrade is finished, you must make sure that the missing nodes have stopped. If they are only cut off,\n" +
-			"they go on acknowledging writes. And a node that returns with the earlier release sets nothing aside.\n")
-	} else if len(unfenced) > 0 {
+	if len(unfenced) > 0 {
 		slices.Sort(unfenced)
-		o.printf("You must make sure that these nodes have stopped: %s. They may have missed the end of the upgrade, and if they\n"+
+		o.printf("You must make sure that these nodes have stopped: %s. They may still be at format level 3, and if they\n"+
 			"are only cut off, they then go on acknowledging writes.\n", Printable(strings.Join(slices.Compact(unfenced), ", ")))
 	}
 }

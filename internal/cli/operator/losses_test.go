@@ -5,13 +5,12 @@ import (
 	"testing"
 
 	"example.com/baton/internal/cluster/admin"
-	"example.com/baton/internal/format"
 )
 
 func TestRecoverNamesTheNodesThatItCannotStop(t *testing.T) {
 	var out strings.Builder
 	o := Operator{Out: &out, Progress: &Progress{}}
-	o.describe([]admin.Loss{{Source: "a", Unfenced: []string{"c", "b"}}, {Source: "a", Unfenced: []string{"c"}}}, format.Level4)
+	o.describe([]admin.Loss{{Source: "a", Unfenced: []string{"c", "b"}}, {Source: "a", Unfenced: []string{"c"}}})
 	if !strings.Contains(out.String(), "these nodes have stopped: b, c.") {
 		t.Error(out.String())
 	}

@@ -48,6 +48,9 @@ func (o *Operator) Recover(ctx context.Context, r Recovery) error {
 	}); err != nil {
 		return err
 	}
+	if err := status.CheckLevel(); err != nil {
+		return err
+	}
 	if status.Controller == "" {
 		o.printf("The cluster has no controller.\n")
 		for _, problem := range status.Problems {
@@ -71,12 +74,12 @@ func (o *Operator) Recover(ctx context.Context, r Recovery) error {
 		}
 	}
 
-	return o.force(ctx, r, status.Level)
+	return o.force(ctx, r)
 }
 
 // force has the controller recover what the operator accepts. Nodes may come and go while a person thinks, and while
 // the missing ones are being fenced off, so it looks again before each try.
-func (o *Operator) force(ctx context.Context, r Recovery, level format.Level) error {
+func (o *Operator) force(ctx context.Context, r Recovery) error {
 	q := admin.Request{Op: admin.OpRecover, Keep: r.Keep, DryRun: r.DryRun, ToolLevel: format.Latest}
 	var accepted, losses []admin.Loss
 	for {
@@ -91,9 +94,9 @@ func (o *Operator) force(ctx context.Context, r Recovery, level format.Level) er
 			return nil
 		}
 		if !reflect.DeepEqual(losses, accepted) {
-			o.describe(losses, level)
+			o.describe(losses)
 			objection := admin.CheckDecided(losses)
-			if objection == nil && level >= format.Level4 {
+			if objection == nil {
 				if torn := o.checkTorn(ctx, losses); torn != nil && q.DryRun {
 					o.printf("%s\n", Printable(torn.Error()))
 				} else if !r.AcceptTorn {
@@ -111,7 +114,7 @@ func (o *Operator) force(ctx context.Context, r Recovery, level format.Level) er
 			accepted, q.Accepted = losses, admin.Outcome(losses)
 			continue
 		}
-		if level >= format.Level4 && !r.AcceptTorn { // the missing nodes may have served meanwhile, which the losses do not show
+		if !r.AcceptTorn { // the missing nodes may have served meanwhile, which the losses do not show
 			if err := o.checkTorn(ctx, losses); err != nil {
 				return err
 			}
@@ -119,7 +122,7 @@ func (o *Operator) force(ctx context.Context, r Recovery, level format.Level) er
 		var recovered []admin.Loss
 		err := o.Client.Do(ctx, q, &recovered)
 		if err == nil && len(recovered) > 0 && admin.Outcome(recovered) != q.Accepted {
-			o.describe(recovered, level)
+			o.describe(recovered)
 			return errOtherOutcome
 		}
 		if err == nil {

@@ -15,7 +15,7 @@ import (
 
 // Upgrade prints the release of each node and gateway, and what is left to do.
 func (o *Operator) Upgrade(ctx context.Context) error {
-	status, err := o.statusWithReleases(ctx)
+	status, err := o.upgradable(ctx)
 	if err == nil {
 		printUpgrade(o.Out, status)
 	}
@@ -24,7 +24,7 @@ func (o *Operator) Upgrade(ctx context.Context) error {
 
 // FinishUpgrade raises the cluster's format level, and waits until that has happened.
 func (o *Operator) FinishUpgrade(ctx context.Context, despite ...string) error {
-	status, err := o.statusWithReleases(ctx)
+	status, err := o.upgradable(ctx)
 	if err != nil {
 		return err
 	}
@@ -63,27 +63,13 @@ func describeFinishing(s *admin.Status, to format.Level) string {
 	return "waiting for " + cmp.Or(admin.SomeOf(names), "the controller")
 }
 
-// statusWithReleases turns to a node that knows of releases, which one of release 0.3 does not. If there is none, it
-// fills them in itself.
-func (o *Operator) statusWithReleases(ctx context.Context) (*admin.Status, error) {
+// upgradable returns the status of a cluster that this release can upgrade.
+func (o *Operator) upgradable(ctx context.Context) (*admin.Status, error) {
 	status, err := o.Client.Status(ctx)
-	if err != nil || status.Level != 0 {
-		return status, err
+	if err != nil {
+		return nil, err
 	}
-	for i, n := range status.Nodes {
-		var self admin.Node
-		if !n.Up || o.Client.DoAt(ctx, n, admin.Request{Op: admin.OpNode}, &self) != nil {
-			continue
-		}
-		if self.MaxLevel != 0 {
-			o.Client = o.Client.At(n.Addr)
-			return o.Client.Status(ctx)
-		}
-		status.Nodes[i].Program = admin.Program{Version: admin.ReleaseBeforeLevels, MaxLevel: format.Level3}
-	}
-	status.Level = format.Level3
-	status.Upgrade = status.PlanUpgrade()
-	return status, ctx.Err()
+	return status, status.CheckLevel()
 }
 
 func printUpgrade(w io.Writer, s *admin.Status) {

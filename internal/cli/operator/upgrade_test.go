@@ -11,7 +11,7 @@ import (
 func TestNoWayBackIsOfferedWhileANodeMayHaveBeenStamped(t *testing.T) {
 	upgraded := admin.Node{Name: "a", Program: admin.Program{Version: "new", MaxLevel: format.Latest}}
 	for offered, other := range map[bool]admin.Node{true: upgraded, false: {Name: "silent"}} {
-		status, out := &admin.Status{Level: format.Level3, Nodes: []admin.Node{upgraded, other}}, &strings.Builder{}
+		status, out := &admin.Status{Level: format.Oldest, Nodes: []admin.Node{upgraded, other}}, &strings.Builder{}
 		status.Upgrade = status.PlanUpgrade()
 		if printUpgrade(out, status); strings.Contains(out.String(), "can still go back") != offered {
 			t.Errorf("it says:\n%s", out)

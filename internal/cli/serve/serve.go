@@ -15,6 +15,7 @@ import (
 	"example.com/baton/internal/cli/settings"
 	"example.com/baton/internal/cli/web"
 	"example.com/baton/internal/control/agent"
+	"example.com/baton/internal/node"
 	"example.com/baton/internal/platform/system"
 )
 
@@ -35,6 +36,9 @@ func run(ctx context.Context, s *Settings, memory *settings.Memory, version stri
 	if err != nil {
 		return err
 	}
+	if err := p.plaintext.exposure(); err != nil {
+		return fmt.Errorf("the node may not serve clients unencrypted: %w", err)
+	}
 	s.Name = p.config.Name // a new address must not rename the node
 	if err := memory.Fix("name"); err != nil {
 		return err
@@ -46,16 +50,19 @@ func run(ctx context.Context, s *Settings, memory *settings.Memory, version stri
 		return err
 	}
 	// h is never closed: a failed node's threads may write until the process ends, so the lock must last as long.
-	if err := guardFolder(dir, p.Users); err != nil {
-		return err
-	}
 	m, err := measure(h.Disk())
 	if err != nil {
 		return err
 	}
 	r := &reloader{settings: s, started: p, memory: memory, host: h, machine: m, log: p.config.Log}
 	r.current.Store(p.credentials)
-	p.config.Users, p.config.Secrets, p.config.Exposed = r.users, r.secrets, r.exposed
+	p.config.Users, p.config.Secrets = r.users, r.secrets
+	if err := node.CheckFolder(h, p.config); err != nil {
+		return err
+	}
+	if err := guardFolder(dir, p.Users); err != nil {
+		return err
+	}
 	s.size(&p.config, m)
 	fitDescriptors(&p.config)
 	p.config.TLS = p.clientTLS != nil
@@ -98,7 +105,6 @@ func run(ctx context.Context, s *Settings, memory *settings.Memory, version stri
 	c := p.config
 	c.Log.Info("starting", "version", version, "dir", dir, "clients", c.Addr, "peers", c.PeerAddr, "http", c.HTTPAddr,
 		"tls", p.clientTLS != nil, "workers", c.Workers, "memory_limit", c.MemoryLimit, "history_budget", c.HistoryBudget)
-	p.plaintext.warn(c.Log)
 	for _, name := range memory.Forgotten {
 		c.Log.Warn("other logins were given, so the folder has forgotten these", "setting", name)
 	}

@@ -9,16 +9,11 @@ import (
 	"example.com/baton/internal/format"
 )
 
-// ReleaseBeforeLevels is the one release that can be in a cluster and does not describe itself.
-const ReleaseBeforeLevels = "v0.3.0"
-
 // Program is what a node or a gateway says of the program that it runs.
 type Program struct {
 	Version string `json:"version"` // its release; empty for a node that did not answer
 	// MaxLevel is the latest format level that it knows.
 	MaxLevel format.Level `json:"max_level,omitempty"`
-	// Obstacle says why its settings would not do at that level, if they would not.
-	Obstacle string `json:"obstacle,omitempty"`
 }
 
 // Upgrade is the way from a cluster's format level to a later one.
@@ -30,6 +25,15 @@ type Upgrade struct {
 	Left []string `json:"left"`
 }
 
+// CheckLevel refuses a cluster that earlier releases run at level 3. This one leaves that level once it has a controller.
+func (s *Status) CheckLevel() error {
+	stamped := func(n Node) bool { return n.FolderLevel >= format.Oldest }
+	if len(s.Partitions) > 0 && s.Level < format.Oldest && !slices.ContainsFunc(s.Nodes, stamped) {
+		return format.ErrRetired
+	}
+	return nil
+}
+
 // PlanUpgrade returns the way to the latest level, or nil if the cluster is there. It passes over the gateways at some
 // hosts. Any user can run one, so only the operator can tell which of them count.
 func (s *Status) PlanUpgrade(despite ...string) *Upgrade {
@@ -37,37 +41,27 @@ func (s *Status) PlanUpgrade(despite ...string) *Upgrade {
 		return nil
 	}
 	u := &Upgrade{To: format.Latest, Left: []string{}}
-	var silent, oldNodes, oldGateways, obstacles []string
-	judge := func(name string, p Program, old *[]string) {
-		if p.MaxLevel < u.To {
-			*old = append(*old, name)
-		} else if p.Obstacle != "" {
-			obstacles = append(obstacles, fmt.Sprintf("change the settings of %s: %s", name, p.Obstacle))
-		}
-	}
+	var silent, oldNodes, oldGateways []string
 	for _, n := range s.Nodes {
 		u.Finishing = u.Finishing || n.FolderLevel >= u.To
 		if n.Version == "" {
 			silent = append(silent, n.Name)
-		} else {
-			judge(n.Name, n.Program, &oldNodes)
+		} else if n.MaxLevel < u.To {
+			oldNodes = append(oldNodes, n.Name)
 		}
 	}
-	if len(oldNodes) == 0 { // an old node drops what a gateway says of levels
-		for _, g := range s.Gateways {
-			if host, _, _ := net.SplitHostPort(g.Name); slices.Contains(despite, host) {
-				continue
-			}
-			if g.User != "" {
-				g.Name += " (user " + g.User + ")"
-			}
-			judge(g.Name, g.Program, &oldGateways)
+	for _, g := range s.Gateways {
+		if host, _, _ := net.SplitHostPort(g.Name); slices.Contains(despite, host) || g.MaxLevel >= u.To {
+			continue
 		}
+		if g.User != "" {
+			g.Name += " (user " + g.User + ")"
+		}
+		oldGateways = append(oldGateways, g.Name)
 	}
 	u.leave("start or remove the nodes that do not answer", silent)
 	u.leave("restart these nodes with the new release, one at a time", oldNodes)
 	u.leave("restart these gateways with the new release", oldGateways)
-	u.Left = append(u.Left, obstacles...)
 	return u
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 // Group is the changes of a command that give several partitions the same roles. A failure among four nodes changes
-// 768 partitions in a dozen ways, so its command is that much quicker to encode, send, sync and decode. It needs level 4.
+// 768 partitions in a dozen ways, so its command is that much quicker to encode, send, sync and decode.
 type Group struct {
 	_          struct{} `cbor:",toarray"`
 	Entry      Entry

@@ -19,7 +19,7 @@ func (r *Raise) LevelAt(index uint64) format.Level {
 	return r.Level
 }
 
-// Level returns the cluster's format level. A nil map has the oldest.
+// Level returns the cluster's format level. A nil map has Level3.
 func (m *Map) Level() format.Level {
 	if m == nil || m.Raised == nil {
 		return format.Level3
@@ -28,8 +28,4 @@ func (m *Map) Level() format.Level {
 }
 
 // BeginAt sets the format level of a new cluster's first map.
-func (m *Map) BeginAt(level format.Level) {
-	if level > format.Level3 {
-		m.Raised = &Raise{Level: level}
-	}
-}
+func (m *Map) BeginAt(level format.Level) { m.Raised = &Raise{Level: level} }

@@ -34,10 +34,8 @@ func (m *Map) Renewed(term uint64, wall time.Time) *Map {
 	}
 	next.Line, next.Term, next.NewVoter, next.LastNode = next.Index, term, 0, m.LastNode+nodeStep
 	next.Leaver, next.Cuts = 0, nil
-	if m.Level() >= format.Level4 {
-		served := m.served()
-		next.Fence, next.Ancestors = next.Index, served[max(0, len(served)-mostAncestors):]
-	}
+	served := m.served()
+	next.Fence, next.Ancestors = next.Index, served[max(0, len(served)-mostAncestors):]
 
 	highest := max(m.RestoredEpoch, m.LineEpoch)
 	for _, e := range m.Entries {
@@ -69,7 +67,7 @@ func EpochPast(e record.Epoch) record.Epoch { return e + epochStep }
 func (m *Map) AwaitsRecovery() bool { return m.Line != 0 && m.Entries[0].HasNoMember() }
 
 // MayLackNodes reports that a node which the map does not have may have been forgotten, rather than removed.
-func (m *Map) MayLackNodes() bool { return m.AwaitsRecovery() && m.Level() >= format.Level4 }
+func (m *Map) MayLackNodes() bool { return m.AwaitsRecovery() }
 
 // served lists the lines in which the cluster is known to have served, apart from its first.
 func (m *Map) served() []uint64 {

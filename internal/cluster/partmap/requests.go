@@ -22,7 +22,7 @@ type Answer struct {
 	Damaged bool
 	// The times of its log's last restore or forced recovery, and of its last saved record. Both are 0 if it has had none.
 	LossMs, EndMs int64 `cbor:",omitempty"`
-	// Recoveries are the latest that its log has been through, from level 4 on.
+	// Recoveries are the latest that its log has been through.
 	Recoveries []record.BranchID `cbor:",omitempty"`
 }
 

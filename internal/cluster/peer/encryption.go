@@ -13,8 +13,7 @@ import (
 // That TLS checks no certificate. Instead the proofs sign its binding with the cluster secret, so they fail if anybody
 // sits between the ends. They sign the hellos too, so they also fail if the offer was taken out on the way.
 //
-// Only release 0.3 makes or takes up no offer. Links between later programs are thus encrypted at format level 3 too,
-// and none has to be dialled again when the level rises.
+// Only release 0.3 makes or takes up no offer. A node talks to that just to find out that it is running.
 
 // The offers. A listener's hello has one in place of a purpose, since release 0.3 can sign no added field.
 const (
@@ -63,8 +62,8 @@ func (c *Conn) transcript(said ...any) []any {
 	return said
 }
 
-// over returns the levels that a peer has on this connection. One that is still exposed serves only at level 3,
-// whatever its proof says, and so is refused or closed at any later one.
+// over returns the levels that a peer has on this connection. One that is still exposed counts as of level 3,
+// whatever its proof says, and so is refused by any node of a cluster.
 func (l levels) over(c *Conn) levels {
 	if c.Exposed() {
 		l.Ceiling = format.Level3

@@ -100,6 +100,9 @@ type proof struct {
 // ErrRefused reports that a node answered, and is not the one wanted or will not talk.
 var ErrRefused = errors.New("refused")
 
+// ErrNoCluster is the refusal of a node that has no place in a cluster.
+var ErrNoCluster = fmt.Errorf("%w: %q", ErrRefused, noClusterRefusal)
+
 func otherVersion(theirs uint32) error {
 	return fmt.Errorf("%w: the peer speaks version %d of the peer protocol, and this node %d: stop all nodes, and start them with one release", ErrRefused, theirs, Version)
 }
@@ -221,6 +224,8 @@ func (e *Endpoint) introduce(c *Conn, addr string, mine hello) error {
 	switch err := c.ReceiveValue(&answer); {
 	case err != nil:
 		return err
+	case answer.Refusal == noClusterRefusal:
+		return ErrNoCluster
 	case answer.Refusal != "":
 		if e.Disowned != nil && strings.HasPrefix(answer.Refusal, replacedRefusal) {
 			e.Disowned(addr)
@@ -280,14 +285,17 @@ func (e *Endpoint) Accept(raw host.Conn, admitted func()) (c *Conn, purpose Purp
 	return c, purpose, err
 }
 
-const replacedRefusal = "the caller's node has since claimed the address "
+const (
+	replacedRefusal  = "the caller's node has since claimed the address "
+	noClusterRefusal = "this node is in no cluster yet"
+)
 
 func (e *Endpoint) refusal(h *hello, theirs levels, proved bool) string {
 	switch apart := e.levels().meet(theirs); {
 	case !proved:
 		return "wrong cluster secret"
 	case e.Cluster == 0:
-		return "this node is in no cluster yet"
+		return noClusterRefusal
 	case apart != nil:
 		return apart.Error()
 	case h.Purpose < Control || h.Purpose >= endOfPurposes:

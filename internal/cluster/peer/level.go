@@ -47,6 +47,3 @@ func (e *Endpoint) keepUp(peer levels, purpose Purpose) error {
 	}
 	return e.Folder.Stamp(peer.Floor)
 }
-
-// Ceiling returns the latest level at which the node that was last at the other end can run.
-func (l *Link) Ceiling() format.Level { return l.trust.levels.Ceiling.Stated() }

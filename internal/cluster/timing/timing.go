@@ -1,7 +1,6 @@
 // Package timing holds every duration of the control plane, and checks how they relate.
 //
-// None is needed for a right answer, except Candidacy beside nodes of format level 3. They
-// decide only how soon a failure is mended, and how often a live node is taken for failed.
+// None is needed for a right answer. They decide only how soon a failure is mended, and how often a live node is taken for failed.
 package timing
 
 import (
@@ -49,7 +48,7 @@ type Config struct {
 	// Elections.
 	Election      time.Duration // that the leader of a small group may be silent while nothing waits for it; it beats six times in that
 	Stagger       time.Duration // the most between one voter's candidacy and the next
-	Candidacy     time.Duration // that one election may take, and that a restarted voter waits
+	Candidacy     time.Duration // that one election may take
 	Canvass       time.Duration // between a restarted voter's requests for reports
 	LeaderReport  time.Duration // that it waits for the leader's, once it has enough others
 	ElectionStall time.Duration // of failed elections, before it collects reports again

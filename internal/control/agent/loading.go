@@ -4,13 +4,8 @@ import (
 	"slices"
 
 	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/replica/partition"
 )
-
-// MayStartUnloaded reports whether Start may come before the copies are loaded. An older controller would take such a
-// node for one with no copies.
-func (a *Agent) MayStartUnloaded() bool { return a.view().Level() >= format.Level4 }
 
 // noteLoaded takes account of the copies that have been loaded since the last call.
 func (a *Agent) noteLoaded() {

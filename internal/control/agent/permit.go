@@ -37,8 +37,6 @@ type permitting struct {
 	polledAt      host.Instant // when this node was last asked for its word
 	held          heldFence
 	lapsed        bool // as the log was last told
-
-	awakeAt, ledSince host.Instant // for noteTouch
 }
 
 // permitAsk asks a node for grants.
@@ -96,12 +94,6 @@ func (a *Agent) keepPermit(now host.Instant) {
 	a.limitPermit(now)
 	a.held.note(a.told, a.host.Now())
 	a.countGrants(now)
-	if a.unstamped() {
-		a.noteTouch(now)
-		a.pollUnstamped(now)
-		return
-	}
-	a.permit.SetInTouch(0)
 	// A node that the map does not have up is the active of nothing, so a thousand that start together do not poll.
 	left := a.permit.Until().Sub(now)
 	short := left < timing.PermitTime/2 && a.told.Live(a.self)

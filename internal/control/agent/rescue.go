@@ -1,11 +1,8 @@
 package agent
 
 import (
-	"fmt"
-
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/control/controller"
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -33,18 +30,14 @@ func (a *Agent) Vote() *admin.Voter {
 }
 
 // Remap starts a new line of maps in which an excused node votes again or, with no map, from what the node's other files say.
-func (a *Agent) Remap(epoch uint32) error {
-	switch directory := a.Map.Load(); {
-	case directory.Index != 0:
+func (a *Agent) Remap(epoch uint32) {
+	directory := a.Map.Load()
+	if directory.Index != 0 {
 		a.Loop.Do(a.group.Reinstate)
-		return nil
-	case len(directory.Nodes) >= controller.MaxVoters && directory.Level() < format.Level4:
-		return fmt.Errorf("without a map, only %d nodes are known, and the copies on any others would be lost", controller.MaxVoters)
-	default:
-		last := controller.StandIn(directory, max(record.Epoch(epoch), a.highestEpoch()))
-		a.Loop.Do(func() { a.group.StartFrom(last) })
-		return nil
+		return
 	}
+	last := controller.StandIn(directory, max(record.Epoch(epoch), a.highestEpoch()))
+	a.Loop.Do(func() { a.group.StartFrom(last) })
 }
 
 func (a *Agent) highestEpoch() (highest record.Epoch) {

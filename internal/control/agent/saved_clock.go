@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/clockfile"
@@ -116,10 +115,6 @@ func (a *Agent) saveClock() {
 	if clockMs == 0 {
 		return
 	}
-	if a.view().Level() < format.Level4 {
-		a.saveDistance(clockMs-wallMs, now)
-		return
-	}
 	last := &a.lastSaved
 	moved := millis(clockMs - wallMs - (last.ClockMs - last.WallMs)).Abs()
 	if moved <= a.Timing.ClockStep/4 && now.Sub(a.savedAt)+a.period < a.Timing.ClockSave {
@@ -165,14 +160,4 @@ func (a *Agent) readTimes(wallMs int64, now host.Instant) *clockfile.Times {
 		}
 	}
 	return t
-}
-
-// saveDistance is all that level 3 keeps: the distance from the wall clock, in the identity. It is saved at once after
-// a step, and else at most once a second.
-func (a *Agent) saveDistance(aheadMs int64, now host.Instant) {
-	moved := millis(aheadMs - a.resumedAheadMs()).Abs()
-	if moved > a.Timing.ClockStep/4 || moved > inStep && now.Sub(a.savedAt) >= time.Second {
-		a.AheadMs, a.savedAt = &aheadMs, now
-		a.Node.SaveClock(aheadMs)
-	}
 }

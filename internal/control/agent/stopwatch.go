@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/clockfile"
@@ -97,7 +96,7 @@ func (a *Agent) callForStopwatch(now host.Instant) {
 	if to == a.self.Node {
 		a.controllerBoot = a.self.Boot
 	}
-	if to == 0 || to == a.self.Node || a.view().Level() < format.Level4 || a.calledAt != 0 && now.Sub(a.calledAt) < stopwatchInterval {
+	if to == 0 || to == a.self.Node || a.calledAt != 0 && now.Sub(a.calledAt) < stopwatchInterval {
 		return
 	}
 	if a.upstream != nil {

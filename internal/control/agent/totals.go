@@ -53,8 +53,7 @@ func (a *Agent) GatherTotals(heard *admin.Totals) {
 }
 
 // keepWholeCount keeps the last counts of keys if the new ones miss a partition or have one twice. They do around
-// a role change, since the nodes count at different moments. Gateways use these counts at format level 3, and until they
-// have their own.
+// a role change, since the nodes count at different moments. Gateways use these counts until they have their own.
 func (a *Agent) keepWholeCount(sum, last *admin.Totals) {
 	var all uint64
 	for p, e := range a.view().Entries {

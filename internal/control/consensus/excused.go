@@ -6,7 +6,6 @@ import (
 
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/format"
 )
 
 // Excusing a dead voter spares a restarted one a report, so that a bare majority can restart one at a time. If they
@@ -15,7 +14,7 @@ import (
 
 // sound reports that this node's log has all that it ever acknowledged.
 func (g *Group) sound() bool {
-	return g.current.Level() >= format.Level4 && !g.MayHaveForgotten() && !g.doubted && !g.emptied
+	return !g.MayHaveForgotten() && !g.doubted && !g.emptied
 }
 
 // needsElectorate reports that this node needs as many reports as if nobody were excused.

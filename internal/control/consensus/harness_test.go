@@ -14,6 +14,7 @@ import (
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/cluster/timing"
+	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/testing/simhost"
 )
@@ -89,6 +90,7 @@ func bootVoters(t *testing.T, voters int) *assembly {
 	}
 	t.Cleanup(a.world.Close)
 	m := (&partmap.Map{Settings: partmap.Settings{Partitions: 1, Founders: voters}, Index: 1, Term: 1, LastNode: partmap.NodeID(voters)}).Blank()
+	m.BeginAt(format.Latest)
 	a.first = m
 	for id := partmap.NodeID(1); int(id) <= voters; id++ {
 		m.Nodes = append(m.Nodes, &partmap.Node{ID: id, FirstBoot: 1, Voter: true})
@@ -113,7 +115,6 @@ func (a *assembly) restart(v *voter, image ...simhost.Image) {
 	}
 	v.boot++
 	h := v.Boot()
-	booted := h.Now()
 	if a.loading > 0 {
 		a.run(a.passes, a.loading)
 	}
@@ -129,7 +130,7 @@ func (a *assembly) restart(v *voter, image ...simhost.Image) {
 		}
 	}
 	g, m, err := Open(Config{
-		Host: h, Loop: l, Self: partmap.Member{Node: v.id, Boot: v.boot}, Timing: usual, Since: booted, Wake: task,
+		Host: h, Loop: l, Self: partmap.Member{Node: v.id, Boot: v.boot}, Timing: usual, Wake: task,
 		View: func() *partmap.Map { return v.view }, Applied: applied, Fail: func(err error) { panic(err) }, Log: slog.New(slog.DiscardHandler),
 		Send: func(to partmap.NodeID, m *Message) { a.send(letter{from: v.id, to: to, Message: m}) },
 	})
@@ -210,7 +211,7 @@ func (a *assembly) agree() {
 	a.await("agreement", everything, func() bool {
 		l := a.leader()
 		return l != nil && !slices.ContainsFunc(a.voters[1:], func(v *voter) bool {
-			return l.view.Node(v.id).Voter && (v.abstaining || v.writing || v.applied != l.applied || v.hard.Term != l.hard.Term)
+			return slices.Contains(l.view.Voters(), v.id) && (v.abstaining || v.writing || v.applied != l.applied || v.hard.Term != l.hard.Term)
 		})
 	})
 }

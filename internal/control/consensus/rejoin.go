@@ -10,7 +10,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
 )
 
@@ -36,7 +35,6 @@ import (
 type rejoin struct {
 	abstaining bool
 	wanted     bool // a leader takes this node for a voter
-	bootAt     host.Instant
 	floor      position
 
 	emptied, emptiedOnDisk bool // it has lost its disk, and has not had its reports since
@@ -73,7 +71,7 @@ type Standing struct {
 	Electing bool `cbor:",omitempty"`
 	// Emptied says that it has lost its disk, and has not had its reports since. Doubted says that it votes all the same.
 	Emptied, Doubted bool `cbor:",omitempty"`
-	// Sound says that it has not restarted, or has since learnt that its log is whole. It is set from level 4.
+	// Sound says that it has not restarted, or has since learnt that its log is whole.
 	Sound bool `cbor:",omitempty"`
 	// Applied and Logged are the voters in its map, and after the rest of its log.
 	Applied, Logged voters
@@ -83,8 +81,6 @@ type ask struct {
 	from partmap.NodeID
 	*Canvass
 }
-
-func (g *Group) boot(now host.Instant) { g.abstaining, g.bootAt = true, now }
 
 // Abstaining says why the node does not vote yet, if it is a voter that does not.
 func (g *Group) Abstaining() string { return g.problem }
@@ -128,7 +124,7 @@ func (g *Group) admits(m *pb.Message, now host.Instant) bool {
 		return false
 	case kind == pb.MsgHeartbeat && m.GetCommit() > g.last().Index && m.GetTerm() >= g.hard.Term:
 		// The leader remembers more than there is, and the library would panic. That takes too many old disks.
-		g.boot(now.Add(-g.Timing.Candidacy))
+		g.abstaining = true
 		return false
 	}
 	return true
@@ -144,12 +140,6 @@ func (g *Group) runRejoin(now host.Instant) host.Instant {
 		g.canvass, g.problem = nil, ""
 		return host.Never
 	case g.abstaining:
-		// A candidate of format level 3 asks only once, and counts a vote for this long.
-		ready := g.bootAt.Add(g.Timing.Candidacy + g.Timing.Candidacy/16)
-		if m := g.View(); now < ready && m.Level() < format.Level4 && m.Founders+len(m.Nodes) > 2 {
-			g.problem = "it has just restarted, and does not vote yet"
-			return ready
-		}
 	case g.doubted && g.isExcused(): // it stays ready for a line in which it votes
 		return host.Never
 	case g.doubted:

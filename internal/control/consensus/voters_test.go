@@ -77,7 +77,9 @@ func TestVoterThatIsGoneIsRemovedAndNotAskedAgain(t *testing.T) {
 		a, n := convene(t, voters)
 		gone := partmap.NodeID(voters)
 		n[gone].PowerCut()
-		a.setVoter(gone, false)
+		n[1].remove(gone)
+		a.await("the removal", everything, func() bool { return n[1].view.Node(gone) == nil })
+		a.agree()
 		for _, v := range n[1:gone] {
 			a.restart(v)
 		}
@@ -95,4 +97,8 @@ func TestALeaderStepsDownIfOnlyTheLeavingVoterCompletesItsMajority(t *testing.T)
 		t.Error("it leads, though it can commit nothing")
 	}
 	a.agree()
+}
+
+func (v *voter) remove(id partmap.NodeID) {
+	v.Loop.Do(func() { must(0, v.Propose(&partmap.Command{Base: v.current.Index, Remove: id})) })
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"example.com/baton/internal/cluster/admin"
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/storage/history"
 )
 
@@ -22,8 +21,6 @@ func (d *draft) listArchive(q *admin.Request) error {
 	case q.DryRun, listed == (q.Op == admin.OpArchive):
 	case listed:
 		d.DropArchive = q.Archive
-	case d.m.Level() < format.Level4:
-		return errors.New("an archive needs format level 4: finish the upgrade first")
 	case len(d.m.Archives) >= mostArchives:
 		return fmt.Errorf("a cluster has at most %d archives: remove one with baton forget", mostArchives)
 	default:

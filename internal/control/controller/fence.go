@@ -5,7 +5,6 @@ import (
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/cluster/timing"
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
 )
 
@@ -70,7 +69,7 @@ func (d *draft) outwait() bool {
 // voters from one change before, but not from two. So either the last fence is outwaited first, or so few lack it
 // that they would be no majority of those voters even with one more that forgot it. Before the layout, no node serves.
 func (d *draft) spaceChanges() bool {
-	if d.before.Level() < format.Level4 || !d.before.LaidOut() {
+	if !d.before.LaidOut() {
 		return true
 	}
 	electorate, logged := d.before.Electorate(), d.Logged(d.before.Fence)
@@ -88,11 +87,8 @@ func (d *draft) spaceChanges() bool {
 }
 
 // fenceOff takes the partitions' actives away. It reports whether that was long enough ago for every node that has not
-// heard of it to have stopped serving. Below level 4 nodes need no permit, so the operator answers for that.
+// heard of it to have stopped serving.
 func (d *draft) fenceOff(choices []choice) (stopped bool) {
-	if d.m.Level() < format.Level4 {
-		return true
-	}
 	stopped = d.outwait()
 	for _, c := range choices {
 		if e := d.m.Entries[c.partition]; e.Epoch != 0 && !e.Fenced() {

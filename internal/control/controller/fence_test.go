@@ -3,32 +3,52 @@ package controller
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/cluster/timing"
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/record"
 )
 
 // insist sends a request for as long as it is told to try again.
 func (o *board) insist(q admin.Request) error {
-	err := admin.ErrRetry
+	_, err := o.insistOn(q)
+	return err
+}
+
+func (o *board) insistOn(q admin.Request) (result Result, err error) {
+	err = admin.ErrRetry
 	for until := o.now.Add(time.Minute); errors.Is(err, admin.ErrRetry) && o.now < until; {
-		done := false
-		o.Submit(&Request{Admin: &q, Done: func(_ Result, e error) { err, done = e, true }})
-		for !done {
+		done, before := false, o.epoch()
+		o.Submit(&Request{Admin: &q, Done: func(r Result, e error) { result, err, done = r, e, true }})
+		for !done && o.now < until {
 			o.run(10 * time.Millisecond)
 		}
+		if o.m.Entries[0].Fenced() {
+			o.answerAgain(before)
+		}
 	}
-	return err
+	return result, err
+}
+
+// answerAgain has the nodes that answered in an earlier epoch of partition 0 answer in its present one.
+func (o *board) answerAgain(earlier record.Epoch) {
+	for _, r := range o.reports {
+		r.Answers = slices.Clone(r.Answers)
+		for i, a := range r.Answers {
+			if a.Partition == 0 && a.Epoch == earlier {
+				r.Answers[i].Epoch = o.epoch()
+			}
+		}
+	}
 }
 
 func TestARecoveryOutwaitsThePermitsOfThoseThatMissedItsFence(t *testing.T) {
 	o := newBoard(a, b)
-	o.m.BeginAt(format.Level4)
 	o.kill(a, b)
 	o.run(time.Minute)
 	var fencedAt, forcedAt host.Instant
@@ -58,7 +78,6 @@ func (o *board) witness(id partmap.NodeID) {
 
 func TestTheWaitBeginsAgainWhenOneOfABareMajorityRestarts(t *testing.T) {
 	o := newBoard(a, b)
-	o.m.BeginAt(format.Level4)
 	o.kill(a, b)
 	o.run(time.Minute)
 	for !o.m.Entries[0].Fenced() {
@@ -75,7 +94,6 @@ func TestTheWaitBeginsAgainWhenOneOfABareMajorityRestarts(t *testing.T) {
 
 func TestABareMajorityOutwaitsOneChangeOfVotersBeforeTheNext(t *testing.T) {
 	o := newBoard(c, d, e)
-	o.m.BeginAt(format.Level4)
 	o.kill(a, b)
 	o.run(time.Minute)
 	for _, name := range []string{"a", "b"} {

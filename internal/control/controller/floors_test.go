@@ -47,13 +47,13 @@ func TestNoCopyBelowTheFloorRestartsItsPartition(t *testing.T) {
 			for _, id := range []partmap.NodeID{a, b, c} {
 				o.answer(id, branchOf(1), 6)
 			}
-			_ = o.operate(admin.Request{Op: admin.OpRecover})
+			_ = o.insist(admin.Request{Op: admin.OpRecover})
 		}), "a'b?c?: forced-recovery"},
 		{"which ends the floor, though an old active tells of it late", floorAt7(func(o *board) {
 			for _, id := range []partmap.NodeID{a, b, c} {
 				o.answer(id, branchOf(1), 6)
 			}
-			_ = o.operate(admin.Request{Op: admin.OpRecover})
+			_ = o.insist(admin.Request{Op: admin.OpRecover})
 			o.HearFloors(o.m, []partmap.Floor{{Epoch: 1, Index: 8}})
 			o.restart(a)
 			o.answer(a, branchOf(1), 6)
@@ -103,7 +103,7 @@ func TestAForcedRecoveryCutsOnlyWhatALaterActiveDidWithout(t *testing.T) {
 		o.answer(a, branchOf(test.epoch), test.last)
 		o.answer(b, 0, 0)
 		o.answer(c, 0, 0)
-		if err := o.operate(admin.Request{Op: admin.OpRecover}); err != nil || o.m.CutOf(0) != test.want {
+		if err := o.insist(admin.Request{Op: admin.OpRecover}); err != nil || o.m.CutOf(0) != test.want {
 			t.Errorf("%s: the cut is %+v, and the error %v", name, o.m.CutOf(0), err)
 		}
 	}

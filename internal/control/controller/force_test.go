@@ -13,20 +13,13 @@ import (
 )
 
 // losses runs baton recover, and returns what it reports.
-func (o *board) losses(t *testing.T, dryRun bool) (losses []admin.Loss) {
+func (o *board) losses(t *testing.T, dryRun bool) []admin.Loss {
 	t.Helper()
-	err, done := admin.ErrRetry, false
-	for tries := 0; err != nil && tries < 5; tries++ {
-		done = false
-		o.Submit(&Request{Admin: &admin.Request{Op: admin.OpRecover, DryRun: dryRun}, Done: func(r Result, e error) { losses, err, done = r.Losses, e, true }})
-		for !done {
-			o.run(10 * time.Millisecond)
-		}
-	}
+	result, err := o.insistOn(admin.Request{Op: admin.OpRecover, DryRun: dryRun})
 	if err != nil {
 		t.Fatal(err)
 	}
-	return losses
+	return result.Losses
 }
 
 // emptied is a board whose set, a and b, has lost both disks since c was dropped.
@@ -84,11 +77,12 @@ func TestForcedRecoveryWaitsUntilEveryNodeHasLookedAtItsCopies(t *testing.T) {
 	o := emptied()
 	o.restart(c)
 	o.behind = c
-	o.Submit(&Request{Admin: &admin.Request{Op: admin.OpRecover}, Done: func(Result, error) {}})
-	o.run(time.Second)
+	if err := o.insist(admin.Request{Op: admin.OpRecover}); err == nil {
+		t.Fatalf("before c has looked: %s", o)
+	}
 	o.behind = 0
 	o.answer(c, 1, 5)
-	if o.run(time.Second); o.m.Entries[0].Active != o.member(c) {
+	if o.losses(t, false); o.m.Entries[0].Active != o.member(c) {
 		t.Errorf("got %s", o)
 	}
 }

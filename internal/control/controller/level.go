@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"slices"
+
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/format"
 )
@@ -12,25 +14,34 @@ import (
 // lost, so that its partitions are recovered at the level of their data.
 func (d *draft) raiseLevel() {
 	next := d.m.Level() + 1
-	if next > format.Latest || !d.hasStamped(d.Self, next) {
+	if next == format.Oldest {
+		d.leaveLevel3()
+	} else if next > format.Latest || !d.allHaveStamped(next) {
 		return
-	}
-	for _, n := range d.m.Nodes {
-		excused := d.m.AwaitsRecovery() && n.Down
-		if !excused && !d.hasStamped(n.ID, next) {
-			return
-		}
-	}
-	for _, n := range d.m.Nodes {
-		if next == format.Level4 && !d.hasStamped(n.ID, next) {
-			missed := *n
-			missed.Unfenced = true
-			d.setNode(&missed)
-		}
 	}
 	d.Level = next
 	d.refresh()
 	d.Log.Info("raising the format level", "level", next)
+}
+
+func (d *draft) allHaveStamped(level format.Level) bool {
+	return d.hasStamped(d.Self, level) && !slices.ContainsFunc(d.m.Nodes, func(n *partmap.Node) bool {
+		excused := d.m.AwaitsRecovery() && n.Down
+		return !excused && !d.hasStamped(n.ID, level)
+	})
+}
+
+// leaveLevel3 is for the map of a stopped cluster's old folders. That raise waits for nobody, since a node may be lost.
+// So it is in the first command that gives a role to any run of this release. The handshake keeps out the nodes that
+// have not been stamped, but cannot stop them if they are still running.
+func (d *draft) leaveLevel3() {
+	for _, n := range d.m.Nodes {
+		if n.ID != d.Self && d.state(n.ID).report == nil {
+			unheard := *n
+			unheard.Unfenced = true
+			d.setNode(&unheard)
+		}
+	}
 }
 
 func (d *draft) hasStamped(id partmap.NodeID, level format.Level) bool {

@@ -156,7 +156,7 @@ func (d *draft) judge(n partmap.Node) partmap.Node {
 		}
 	}
 	n.Joining = n.Joining && n.Down && d.now.Sub(max(s.heardAt, d.since)) < d.Timing.RebuildAfter
-	n.Unfenced = n.Unfenced && n.Down
+	n.Unfenced = n.Unfenced && !speaks
 	if speaks && !n.Down {
 		n.Stopping = s.report.Stopping
 	}

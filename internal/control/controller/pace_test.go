@@ -10,6 +10,7 @@ import (
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/cluster/timing"
+	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/record"
 )
@@ -26,7 +27,9 @@ func newBench(nodes int) *bench { return newBenchOf(nodes, 256) }
 func newBenchOf(nodes, partitions int) *bench {
 	b := &bench{now: host.Instant(time.Hour)}
 	b.Controller = New(Config{Self: 1, Timing: timing.New(time.Second, time.Minute), Log: slog.New(slog.DiscardHandler)}, b.now)
+	b.Logged = func(uint64) []partmap.NodeID { return b.m.Voters() }
 	b.m = partmap.New(partmap.Settings{Partitions: partitions, Copies: 3, MinCopies: 2, Founders: nodes}, profileOf(1), 1)
+	b.m.BeginAt(format.Latest)
 	for id := 2; id <= nodes; id++ {
 		b.join(id)
 	}

@@ -13,6 +13,7 @@ import (
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/cluster/timing"
+	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/record"
 )
@@ -49,6 +50,7 @@ func newBoard(set ...partmap.NodeID) *board {
 		},
 	}, o.now)
 	o.m = (&partmap.Map{Settings: partmap.Settings{Partitions: 1, Copies: len(set), MinCopies: min(2, len(set))}}).Blank()
+	o.m.BeginAt(format.Latest)
 	first := &partmap.Command{LayOut: [][]partmap.NodeID{set}, Formed: true}
 	for id := a; id <= e; id++ {
 		o.restart(id)
@@ -322,7 +324,7 @@ func TestRecoveryPolicy(t *testing.T) {
 				o.answer(id, 1, 5).Damaged = true
 			}
 			o.run(20 * time.Millisecond)
-			_ = o.operate(admin.Request{Op: admin.OpRecover})
+			_ = o.insist(admin.Request{Op: admin.OpRecover})
 		}, "ab?c?: forced-recovery"},
 		{"empty disks alone never do", all(func(o *board) { o.answer(a, 0, 0); o.answer(b, 0, 0); o.answer(c, 0, 0) }), waits},
 		{"a live member beats any answer", func(o *board) {
@@ -341,7 +343,7 @@ func TestRecoveryPolicy(t *testing.T) {
 		{"an operator may accept the loss", oneAway(func(o *board) {
 			o.answer(a, 1, 5)
 			o.answer(b, 0, 0)
-			_ = o.operate(admin.Request{Op: admin.OpRecover})
+			_ = o.insist(admin.Request{Op: admin.OpRecover})
 		}), "a'b?c?: forced-recovery"},
 		{"a dry run changes nothing", oneAway(func(o *board) {
 			o.answer(a, 1, 5)

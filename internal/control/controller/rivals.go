@@ -17,7 +17,7 @@ func (a answer) lastRecovery() record.BranchID {
 	if n := len(a.Recoveries); n > 0 {
 		return a.Recoveries[n-1]
 	}
-	return record.BranchID(a.LossMs) // below level 4 its time is all that tells it from others
+	return record.BranchID(a.LossMs) // a log from level 3 has only its time to tell it from others
 }
 
 // rivals groups the answers by their last recovery. It leaves out those that name none, or one that another has gone on from.

@@ -8,13 +8,11 @@ import (
 
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/storage/record"
 )
 
 func renewedBoard() *board {
 	o := newBoard(a, b, c)
-	o.m.BeginAt(format.Level4)
 	o.m.Formed = true
 	o.m = o.m.Renewed(2, time.Time{})
 	return o

@@ -6,24 +6,20 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/format"
 )
 
 func TestOnlyADeadVoterLosesItsVoteAndOnlyAtABareMajority(t *testing.T) {
 	type nodes = []partmap.NodeID
 	for name, row := range map[string]struct {
-		level      format.Level
 		down, dead nodes
 		voters     nodes
 	}{
-		"one to spare":        {format.Level4, nodes{a}, nodes{a}, nodes{a, b, c, d, e}},
-		"two are silent":      {format.Level4, nodes{a, b}, nil, nodes{a, b, c, d, e}},
-		"one of them is dead": {format.Level4, nodes{a, b}, nodes{b}, nodes{a, c, d, e}},
-		"both are dead":       {format.Level4, nodes{a, b}, nodes{a, b}, nodes{b, c, d, e}},
-		"before an upgrade":   {format.Level3, nodes{a, b}, nodes{a, b}, nodes{a, b, c, d, e}},
+		"one to spare":        {nodes{a}, nodes{a}, nodes{a, b, c, d, e}},
+		"two are silent":      {nodes{a, b}, nil, nodes{a, b, c, d, e}},
+		"one of them is dead": {nodes{a, b}, nodes{b}, nodes{a, c, d, e}},
+		"both are dead":       {nodes{a, b}, nodes{a, b}, nodes{b, c, d, e}},
 	} {
 		o := newBoard(c, d, e)
-		o.m.BeginAt(row.level)
 		o.dead = row.dead
 		o.kill(row.down...)
 		o.run(5 * time.Second)
@@ -41,7 +37,6 @@ func TestOnlyADeadVoterLosesItsVoteAndOnlyAtABareMajority(t *testing.T) {
 
 func TestASilentVoterLosesItsVoteAfterAMinute(t *testing.T) {
 	o := newBoard(c, d, e)
-	o.m.BeginAt(format.Level4)
 	o.kill(a, b)
 	for _, want := range []int{5, 4} {
 		if o.run(50 * time.Second); len(o.m.Voters()) != want {

@@ -1,6 +1,6 @@
 package command
 
-// batonLevel needs no login, since a gateway must know the level before it takes any client's password.
+// batonLevel needs no login, since a gateway has no password until a client brings one.
 func batonLevel(c *Call) {
 	m := c.Server.Map()
 	if m == nil || m.Cluster == 0 {

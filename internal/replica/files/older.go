@@ -33,7 +33,6 @@ package files
 import (
 	"slices"
 
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/replica/log"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
@@ -52,8 +51,6 @@ type older struct {
 	// gone is the point up to which no name is owed the records. They were trimmed for a cause that outranks names, or
 	// a search found that another copy had trimmed them or that none has them.
 	gone record.Point
-	// stored says that the bounds came from the disk, and so may be stored before a map tells the format level.
-	stored bool
 	// crowdedOut is the end of the records that were trimmed for a full disk although a name needed them.
 	crowdedOut record.Point
 	need       Need
@@ -139,11 +136,8 @@ func (f *Files) Bounds() Bounds {
 	return Bounds{Generation: f.Base.Generation, Trimmed: f.older.trimmed, Gone: f.older.gone}
 }
 
-// StoresBounds reports whether there are any to store at a format level.
-func (f *Files) StoresBounds(level format.Level) bool {
-	o := &f.older
-	return later(o.trimmed, o.gone).Index > 0 && (o.stored || level >= format.Level4)
-}
+// StoresBounds reports whether there are any to store.
+func (f *Files) StoresBounds() bool { return later(f.older.trimmed, f.older.gone).Index > 0 }
 
 // LoadBounds ignores the bounds of a copy that has been replaced since.
 func (f *Files) LoadBounds(l *log.Log, b Bounds) {
@@ -152,7 +146,7 @@ func (f *Files) LoadBounds(l *log.Log, b Bounds) {
 		return
 	}
 	start := l.PiecesStart() // a crash may have kept a segment that was being removed
-	o.trimmed, o.gone, o.stored = earlier(b.Trimmed, start), earlier(b.Gone, start), true
+	o.trimmed, o.gone = earlier(b.Trimmed, start), earlier(b.Gone, start)
 }
 
 // LoadOlder is given the pieces from before the snapshot that a restart has found, in order.

@@ -12,7 +12,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/history"
 )
@@ -46,9 +45,9 @@ func (k *Keeper) ageOf(s *history.Segment) (age time.Duration, wanted bool) {
 	return max(age, partition.AgeAt(removedMs, k.NowMs())), wanted
 }
 
-// segmentSpan is what a new segment says of the distance between its records' ages. Level 3 has no room for that.
+// segmentSpan is what a new segment says of the distance between its records' ages.
 func (k *Keeper) segmentSpan() time.Duration {
-	if k.Env.HistoryAge == 0 || k.Env.FormatLevel() < format.Level4 {
+	if k.Env.HistoryAge == 0 {
 		return 0
 	}
 	return k.Env.HistoryAge.Step()

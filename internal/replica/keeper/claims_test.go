@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/admit"
 	"example.com/baton/internal/storage/record"
 )
@@ -61,7 +62,7 @@ func TestTheStrongestClaimOnHistoryDecides(t *testing.T) {
 				k.HistoryBudget = newest(test.budget)
 			}
 			if disk := r.machine.Disk(); test.fits != 0 {
-				disk.Capacity = disk.Used() - k.Shelf.Bytes() + newest(test.fits) + 2*k.Journal.Size()
+				disk.Capacity = disk.Used() - k.Shelf.Bytes() + newest(test.fits) + 2*k.Journal.Size() + host.BlockBytes // for the bounds
 			}
 			if k.measure(); test.subscriber && test.refuses { // it comes while writes are refused
 				k.trim(0)

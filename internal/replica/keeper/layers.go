@@ -1,7 +1,6 @@
 package keeper
 
 import (
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/replica/partition"
@@ -27,9 +26,7 @@ type snapshotWriter interface {
 }
 
 // mayLayer reports whether snapshots may keep bytes that are out of date.
-func (k *Keeper) mayLayer() bool {
-	return k.Env.HistoryAge == 0 && k.Env.FormatLevel() >= format.Level4
-}
+func (k *Keeper) mayLayer() bool { return k.Env.HistoryAge == 0 }
 
 // groundFor opens a copy's snapshot if the next should be a layer on it, and returns the size of its whole file too.
 func (k *Keeper) groundFor(c *partition.Copy, s *partition.Snapshotting, nextBytes int64) (old *history.Snapshot, wholeBytes int64) {

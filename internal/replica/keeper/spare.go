@@ -7,7 +7,6 @@ package keeper
 //
 // With no limit on age there is only a small file of zeros, which does not count as free. It is removed for the
 // snapshots of empty copies, without which a disk that has no byte left could not be rid of its data.
-// Format level 3 has no pool, so there that file also stands in for it.
 
 import (
 	"errors"
@@ -17,7 +16,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
 )
 
@@ -85,25 +83,17 @@ func (k *Keeper) dropSpare() {
 
 // tendSpare holds the room that is needed, as far as there is any. It is for the upkeep thread.
 func (k *Keeper) tendSpare() {
-	aged, now := k.Env.HistoryAge != 0, k.Host.Now()
-	pooled := aged && (k.Pool.Exists() || k.Env.FormatLevel() >= format.Level4)
-	// No scrub reads the room, so this is what rids it of another file's bytes, if damage has put them there.
-	renew := aged && now >= k.renewAt && (pooled || !k.diskIsFull())
-	if renew {
-		k.renewAt = now.Add(k.Env.HistoryAge.Step())
-	}
 	var poolBytes int64
-	switch slack := k.JournalBytes / spareShare; {
-	case pooled:
+	if now := k.Host.Now(); k.Env.HistoryAge == 0 {
+		k.sizeSpare(min(int64(k.Copies.Partitions())*host.BlockBytes, k.JournalBytes/spareShare) &^ (host.BlockBytes - 1))
+	} else {
 		k.dropSpare()
 		poolBytes = k.unsnapshotted.Load() + k.JournalBytes
-		if renew {
+		// No scrub reads the room, so this is what rids it of another file's bytes, if damage has put them there.
+		if now >= k.renewAt {
+			k.renewAt = now.Add(k.Env.HistoryAge.Step())
 			k.failed(k.Pool.Distrust())
 		}
-	case aged:
-		k.sizeSpare(k.unsnapshotted.Load()+slack, slack, renew)
-	default:
-		k.sizeSpare(min(int64(k.Copies.Partitions())*host.BlockBytes, slack)&^(host.BlockBytes-1), 0, false)
 	}
 	k.evictReaders()
 	k.failed(k.Pool.Hold(poolBytes, k.JournalBytes/spareShare))
@@ -119,13 +109,13 @@ func (k *Keeper) evictReaders() {
 }
 
 // sizeSpare brings the file to a size.
-func (k *Keeper) sizeSpare(need, slack int64, afresh bool) {
+func (k *Keeper) sizeSpare(need int64) {
 	if !k.writers.CompareAndSwap(0, -1) {
 		return
 	}
 	defer k.writers.Store(0)
 	// It must stay well within the reserve, or it would hide that another program has taken all the rest.
-	if afresh || k.spare.Load() > need+2*slack {
+	if k.spare.Load() > need {
 		k.dropSpare()
 	}
 	held := k.spare.Load()
@@ -134,7 +124,7 @@ func (k *Keeper) sizeSpare(need, slack int64, afresh bool) {
 	}
 	free, err := k.space()
 	free += held - k.spareRoom()
-	size := min(need+slack, free-free/64) &^ (host.BlockBytes - 1) // the file system needs a little for itself
+	size := min(need, free-free/64) &^ (host.BlockBytes - 1) // the file system needs a little for itself
 	if err != nil || size <= held {
 		return
 	}

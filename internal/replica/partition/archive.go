@@ -2,9 +2,7 @@ package partition
 
 import (
 	"cmp"
-	"errors"
 
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -12,9 +10,6 @@ import (
 // since any process may add to an archive. In partition 0, its generation is a token of the time of its newest mark.
 func (c *Copy) HoldForArchive(at record.Consumer, markMs int64, r *Request) (Gate, Verdict, error) {
 	return c.updateConsumer(at.Name, r, func(consumer *record.Consumer) error {
-		if c.formatLevel() < format.Level4 {
-			return errors.New("an archive needs format level 4: finish the upgrade first")
-		}
 		if err := c.create(consumer, true, r); err != nil {
 			return err
 		}

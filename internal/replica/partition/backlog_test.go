@@ -76,13 +76,23 @@ func (k *cluster) runWithoutLongWorkOf(c *node, nodes ...*node) {
 	}
 }
 
-func TestACopyIsNotAdmittedWhileItIsFarBehindInApplying(t *testing.T) {
-	k, a, b, c := startWithLongRecords(t)
+// startFarBehind has c pending, with 40 long records to apply. It has the log's start, or it would get a snapshot.
+func startFarBehind(t *testing.T) (k *cluster, a, b, c *node) {
+	k, a, b, c = startWithLongRecords(t)
+	k.epoch(partmap.Created, set(a, b), c)
+	k.settle(a, b, c)
+	k.epoch(partmap.Created, set(a, b))
+	k.settle(a, b)
 	for range 40 {
 		a.writeLong()
 		k.settle(a, b)
 	}
 	k.epoch(partmap.Created, set(a, b), c)
+	return k, a, b, c
+}
+
+func TestACopyIsNotAdmittedWhileItIsFarBehindInApplying(t *testing.T) {
+	k, a, b, c := startFarBehind(t)
 	k.runWithoutLongWorkOf(c, a, b, c)
 	want(t, "proposals", len(a.duties.Proposals), 0)
 	want(t, "a write", a.admits(true), partition.Go)
@@ -91,12 +101,7 @@ func TestACopyIsNotAdmittedWhileItIsFarBehindInApplying(t *testing.T) {
 }
 
 func TestAPendingCopyGainsOnWritesThatComeAsFastAsItAppliesThem(t *testing.T) {
-	k, a, b, c := startWithLongRecords(t)
-	for range 40 {
-		a.writeLong()
-		k.settle(a, b)
-	}
-	k.epoch(partmap.Created, set(a, b), c)
+	k, a, b, c := startFarBehind(t)
 	offerWrite := func() {
 		var txn partition.Txn
 		if a.Begin(&txn, 0, admit.Change, a.request(new(bell))).Outcome == partition.Go {

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/rank"
 	"example.com/baton/internal/storage/record"
@@ -177,10 +176,8 @@ func (t *Txn) Book() (fits bool) {
 	ask, began := Booking{ID: h.Random(), Partition: c.id, Bytes: t.Tx.Growth()}, h.Now()
 	var made []booking
 	c.lock()
-	if c.formatLevel() >= format.Level4 {
-		for _, f := range t.lead.required {
-			made = append(made, booking{Booking: ask, peer: f.Node, until: began.Add(bookedTime)})
-		}
+	for _, f := range t.lead.required {
+		made = append(made, booking{Booking: ask, peer: f.Node, until: began.Add(bookedTime)})
 	}
 	c.unlock()
 	bookings.add(made)

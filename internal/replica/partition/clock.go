@@ -163,7 +163,7 @@ func (t *Txn) LagMs() int64 { return t.copy.clock.lag(t.began) }
 // shown it. While the nodes' clocks are in step, that is at most mostLagMs, however many actives there have been.
 // A reading with a slow round trip cannot show that they are, so it allows more, or a life could end early.
 func (c *Copy) lagBounds(t *Tick, theirs Span, known bool) (least, guess, most int64) {
-	if !known && t.Clock != nil && c.heardAsMember() { // at level 3, the record may be all that a node has just after its start
+	if !known && t.Clock != nil && c.heardAsMember() { // without clock files, the record may be all that a node has just after its start
 		return math.MinInt64, 0, math.MaxInt64
 	}
 	if !known {

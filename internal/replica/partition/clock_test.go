@@ -145,7 +145,7 @@ func TestAnActiveThatHasHadNoHeartbeatYetGoesByTheLastRecord(t *testing.T) {
 
 func TestALateRecordLengthensNoLifeOnAnActiveWithNoHeartbeat(t *testing.T) {
 	for _, aheadMs := range []int64{0, 5000, -5000} {
-		k, a, b, c := atLevel4(t)
+		k, a, b, c := inSecondEpoch(t)
 		b.aheadMs = aheadMs
 		k.epoch(partmap.Settle, set(a, b, c))
 		k.settle(a, b, c)
@@ -158,7 +158,7 @@ func TestALateRecordLengthensNoLifeOnAnActiveWithNoHeartbeat(t *testing.T) {
 
 // The predecessor's clock stood still for a second after its last heartbeat, and before this copy began to follow it.
 func TestAnOldHeartbeatDoesNotOutweighWhatTheActiveHasSaidSince(t *testing.T) {
-	k, a, b, c := atLevel4(t)
+	k, a, b, c := inSecondEpoch(t)
 	old := partition.Reading{Offset: time.Duration(a.nowMs())*time.Millisecond - time.Duration(k.now), Taken: k.now}
 	k.wait(time.Second)
 	a.aheadMs = -1000

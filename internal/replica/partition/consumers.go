@@ -18,7 +18,6 @@ var (
 	ErrMismatch         = errors.New("the name is bound to other options")
 	ErrNameForgotten    = errors.New("the name has been forgotten since this process joined it")
 	ErrUnsure           = errors.New("the name may be new, or may have been lost in a restore or a recovery")
-	ErrNoMarks          = errors.New("forgetting lost names needs format level 4: finish the upgrade first")
 )
 
 // consumers is what the log's control records say: as of the saved point, and since.

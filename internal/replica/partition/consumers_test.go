@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
@@ -168,19 +167,15 @@ func TestBindingWithNowFixesOnlyTheFirstStart(t *testing.T) {
 }
 
 // atLevel4 is start for a cluster at that format level.
-func atLevel4(t *testing.T) (k *cluster, a, b, c *node) {
+func inSecondEpoch(t *testing.T) (k *cluster, a, b, c *node) {
 	k, a, b, c, _ = start(t, 3)
-	k.change(partmap.Command{Level: format.Level4})
-	for _, n := range k.nodes {
-		n.HearLevel(k.current)
-	}
 	k.epoch(partmap.Settle, set(a, b, c))
 	k.settle(a, b, c)
 	return k, a, b, c
 }
 
 func TestATrimDoesNotMakeAnOldLossNew(t *testing.T) {
-	k, a, b, c := atLevel4(t)
+	k, a, b, c := inSecondEpoch(t)
 	k.epoch(partmap.ForcedRecovery, set(a, b, c))
 	k.settle(a, b, c)
 	claim := a.claim()

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -126,9 +125,6 @@ const lostNames = ""
 // ForgetLostConsumers gives up the names that losses have taken so far, so that an unknown one is new.
 func (c *Copy) ForgetLostConsumers(r *Request) (Gate, Verdict, error) {
 	return c.updateConsumer(lostNames, r, func(consumer *record.Consumer) error {
-		if c.formatLevel() < format.Level4 {
-			return ErrNoMarks
-		}
 		*consumer = c.markOf(consumer, r)
 		return nil
 	})

@@ -61,7 +61,7 @@ func TestAClaimShowsThatANameIsNotNew(t *testing.T) {
 }
 
 func TestForgettingTheLostNamesHoldsUntilTheNextLoss(t *testing.T) {
-	k, a, b, c := atLevel4(t)
+	k, a, b, c := inSecondEpoch(t)
 	k.loseBetweenChanges(a, b, c)
 	unnamed := a.open(a.now())
 	a.saved(a.ForgetLostConsumers(a.request(new(bell))))

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/files"
 	"example.com/baton/internal/replica/log"
@@ -128,9 +127,7 @@ func (f *Follower) nextMessage(now host.Instant) (m Message) {
 		f.makeOffer(&m, now)
 	case starting:
 		m.Kind, m.Index, f.state = f.start, f.next-1, filling
-		if c.formatLevel() >= format.Level4 {
-			m.Body = c.encodeClocks(now)
-		}
+		m.Body = c.encodeClocks(now)
 		if f.start == Start {
 			if f.state, m.last = live, m.Index; !f.required { // the epoch waits for a member, so its records go in the same packet
 				f.list()

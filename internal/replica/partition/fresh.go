@@ -11,7 +11,6 @@ package partition
 import (
 	"io"
 
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/replica/admit"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
@@ -31,7 +30,7 @@ type Fresh struct {
 // outgrewSnapshot reports that a refill is quicker from memory than from the file and the log. If nothing has been
 // saved since the file, memory has no more to give, however long the tail is.
 func (c *Copy) outgrewSnapshot() bool {
-	return c.log.Saved > c.files.Base.Index && c.files.ReplayBytes > int64(c.backlogBytes()) && c.formatLevel() >= format.Level4
+	return c.log.Saved > c.files.Base.Index && c.files.ReplayBytes > int64(c.backlogBytes())
 }
 
 // refillsNewCopies reports that an empty copy starts from a snapshot, and so must fetch the history before that.

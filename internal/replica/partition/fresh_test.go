@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/replica/admit"
 	"example.com/baton/internal/replica/partition"
 )
@@ -13,8 +12,6 @@ import (
 // A snapshot of nothing would leave the new copy empty, and so due for another refill.
 func TestAnActiveThatHasSavedNothingSendsANewCopyItsLog(t *testing.T) {
 	k, a, b, _, _ := start(t, 1)
-	k.change(partmap.Command{Level: format.Level4})
-	a.HearLevel(k.current)
 	a.SetLongBytes(1)
 	k.epoch(partmap.Created, set(a), b)
 	k.settle(a, b)
@@ -26,8 +23,6 @@ func TestAnActiveThatHasSavedNothingSendsANewCopyItsLog(t *testing.T) {
 // startLateEpoch leaves a with a long log and no snapshot, in an epoch that is slow to open. It has run a write there.
 func startLateEpoch(t *testing.T, beforeWrite func(a, b *node)) (k *cluster, a, b, spare *node, write *reply) {
 	k, a, b, spare, _ = start(t, 2)
-	k.change(partmap.Command{Level: format.Level4})
-	a.HearLevel(k.current)
 	a.SetLongBytes(200)
 	for range 100 {
 		k.save(a, b)

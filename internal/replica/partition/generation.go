@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -74,7 +73,7 @@ func (c *Copy) create(consumer *record.Consumer, isNew bool, r *Request) error {
 	}
 	lowest := c.lowestGeneration(consumer)
 	*consumer = record.Consumer{Name: consumer.Name, Owner: max(lowest, c.nextToken(consumer, r)), Generation: lowest}
-	if isNew && c.formatLevel() >= format.Level4 {
+	if isNew {
 		consumer.Generation = consumer.Owner
 	}
 	return nil
@@ -88,11 +87,8 @@ func (c *Copy) ForgetConsumer(name string, r *Request) (Gate, Verdict, error) {
 	})
 }
 
-// markOf returns the record that forgets a name. Below format level 4 that leaves nothing behind.
+// markOf returns the record that forgets a name.
 func (c *Copy) markOf(consumer *record.Consumer, r *Request) record.Consumer {
-	if c.formatLevel() < format.Level4 {
-		return record.Consumer{Name: consumer.Name}
-	}
 	token := c.nextToken(consumer, r)
 	return record.Consumer{Name: consumer.Name, Forgotten: true, Owner: token, Generation: token, Heeded: c.lead.branch.ID}
 }

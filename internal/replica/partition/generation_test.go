@@ -23,7 +23,7 @@ func (n *node) tryClaim(q partition.ClaimRequest) error {
 }
 
 func TestAForgottenGenerationIsRefusedForGood(t *testing.T) {
-	k, a, b, c := atLevel4(t)
+	k, a, b, c := inSecondEpoch(t)
 	old := partition.ClaimRequest{Generation: a.join()}
 	a.claim()
 	want(t, "after another process's claim", a.tryClaim(old), nil)
@@ -39,7 +39,7 @@ func TestAForgottenGenerationIsRefusedForGood(t *testing.T) {
 }
 
 func TestAForgottenGenerationIsRefusedOnceItsMarkHasGone(t *testing.T) {
-	k, a, b, c := atLevel4(t)
+	k, a, b, c := inSecondEpoch(t)
 	k.loseBetweenChanges(a, b, c)
 	old := partition.ClaimRequest{Generation: a.join()}
 	a.saved(a.ForgetConsumer("n", a.request(new(bell))))
@@ -53,7 +53,7 @@ func TestAForgottenGenerationIsRefusedOnceItsMarkHasGone(t *testing.T) {
 }
 
 func TestAJoinerMustKnowOfTheLastForgetting(t *testing.T) {
-	k, a, b, c := atLevel4(t)
+	k, a, b, c := inSecondEpoch(t)
 	bind := func(after uint64) (ended partition.EndedError) {
 		_, _, _, err := a.BindConsumer(partition.Binding{Name: "n", After: after}, a.request(new(bell)))
 		k.save(a, b, c)
@@ -72,17 +72,8 @@ func TestAJoinerMustKnowOfTheLastForgetting(t *testing.T) {
 	}
 }
 
-func TestNamesHaveNoGenerationsAtLevel3(t *testing.T) {
-	_, a, _, _, _ := start(t, 3)
-	a.join()
-	a.saved(a.ForgetConsumer("n", a.request(new(bell))))
-	want(t, "the stored generation", a.claim().Generation, 0)
-	_, _, err := a.ForgetLostConsumers(a.request(new(bell)))
-	want(t, "forgetting the lost names", err, partition.ErrNoMarks)
-}
-
 func TestAClaimSparesAnOwnerOnlyWhileThatHasWorkToLose(t *testing.T) {
-	k, a, b, c := atLevel4(t)
+	k, a, b, c := inSecondEpoch(t)
 	sparing, spared := partition.ClaimRequest{Spare: true}, error(partition.SparedError{Member: "m"})
 	own := func(q partition.StreamRequest) (partition.Claim, *partition.Stream) {
 		claim := a.claim()

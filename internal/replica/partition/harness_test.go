@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/replica/admit"
@@ -105,6 +106,7 @@ func start(t *testing.T, members int) (k *cluster, a, b, c, d *node) {
 func startWithLease(t *testing.T, members int, lease time.Duration) (k *cluster, a, b, c, d *node) {
 	k = &cluster{T: t, lease: lease, now: 1, entries: map[record.Epoch]*partmap.Entry{}, links: map[[2]*node]*link{}}
 	k.current = (&partmap.Map{Settings: partmap.Settings{Partitions: 1, Copies: 3, MinCopies: 2}, Formed: true}).Blank()
+	k.current.BeginAt(format.Latest)
 	for i, name := range []string{"a", "b", "c", "d"} {
 		n := &node{cluster: k, name: name, self: partmap.Member{Node: partmap.NodeID(i + 1)}, world: simhost.NewWorld(uint64(i))}
 		t.Cleanup(n.world.Close)

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/files"
 	"example.com/baton/internal/storage/history"
@@ -13,7 +12,6 @@ import (
 
 func TestHeldHistoryIsAwaitedUntilItsSilentNodeIsRemoved(t *testing.T) {
 	c, m := seeker(piece(1, 14, 15))
-	c.env.raised.Store(&partmap.Raise{Level: format.Level4})
 	c.consumers.saved = []record.Consumer{{Name: "n", Owner: 1, Branch: 1, Seq: 5}}
 	m.Node(3).Down = true
 	gone := func() bool {
@@ -33,7 +31,6 @@ func TestHeldHistoryIsAwaitedUntilItsSilentNodeIsRemoved(t *testing.T) {
 
 func TestHeldHistoryThatACopyHadTrimmedIsFetchedBack(t *testing.T) {
 	c, m := seeker(piece(1, 1, 10), piece(2, 11, 20))
-	c.env.raised.Store(&partmap.Raise{Level: format.Level4})
 	c.log.Branches = append(c.log.Branches, record.Branch{ID: 2, Index: 9, Seq: 8})
 	c.Trim(1, Free)
 	c.consumers.saved = []record.Consumer{{Name: "n", Owner: 1, Branch: 1, Seq: 5}}
@@ -74,7 +71,6 @@ func TestHistoryThatNoNameIsOwedIsNeitherFetchedNorAwaited(t *testing.T) {
 		"the name takes snapshots":         {Free, record.Consumer{Seq: 5, Filter: record.Filter{Resync: true}}},
 	} {
 		c, m := seeker(piece(1, 1, 10), piece(2, 11, 20))
-		c.env.raised.Store(&partmap.Raise{Level: format.Level4})
 		m.Node(3).Down = true
 		c.Trim(1, test.overruled)
 		test.consumer.Name, test.consumer.Owner, test.consumer.Branch = "n", 1, 1
@@ -91,7 +87,6 @@ func TestHistoryThatAllHaveRefusedIsNotAwaitedAfterARestart(t *testing.T) {
 	var bounds files.Bounds
 	for _, restarted := range []bool{false, true} {
 		c, m := seeker(piece(1, 14, 15))
-		c.env.raised.Store(&partmap.Raise{Level: format.Level4})
 		c.consumers.saved = []record.Consumer{{Name: "n", Owner: 1}}
 		c.LoadBounds(bounds)
 		m.Node(3).Down = restarted
@@ -107,7 +102,6 @@ func TestHistoryThatAllHaveRefusedIsNotAwaitedAfterARestart(t *testing.T) {
 func TestAPatientStreamWaitsUntilTheSilentNodeIsRemovedOrAPeerHasTrimmed(t *testing.T) {
 	for _, answer := range []files.Supply{files.NeverHad, files.TrimmedOut} {
 		c, m := seeker(piece(1, 14, 15))
-		c.env.raised.Store(&partmap.Raise{Level: format.Level4})
 		m.Node(3).Down = true
 		gone := func() bool {
 			for minutes := range 6 {

@@ -114,13 +114,8 @@ func (t *Txn) noteTie() {
 	t.copy.offerDesk()
 }
 
-// Desk returns the active's, or nil if its epoch is below the format level for one. The partition must be locked by t.
-func (t *Txn) Desk() *ledger.Desk {
-	if t.lead.desk == nil && t.copy.formatLevel() < format.Level4 {
-		return nil
-	}
-	return t.copy.openDesk(t.began)
-}
+// Desk returns the active's. The partition must be locked by t.
+func (t *Txn) Desk() *ledger.Desk { return t.copy.openDesk(t.began) }
 
 // Epoch is the one in which t runs.
 func (t *Txn) Epoch() record.Epoch { return t.lead.entry.Epoch }
@@ -147,9 +142,6 @@ func (ls Loans) Visit(r *Request, f func(Active)) Verdict {
 	defer c.unlock()
 	if v := c.admission(r); v.Outcome != Go {
 		return v
-	}
-	if c.lead.desk == nil && c.formatLevel() < format.Level4 {
-		return Verdict{Outcome: Down}
 	}
 	if f(Active{c.openDesk(r.Now), c}); !c.lead.desk.Idle() {
 		c.offerDesk()

@@ -18,7 +18,7 @@ type Kind uint8
 const (
 	Open     Kind = iota + 1 // asks the copy to follow; Index is that of the map which began the epoch
 	Position                 // its log ends at Index, is saved up to Saved, and Body has its branches
-	Start                    // keep the log up to Index; from level 4 on, Body is the active's clock in milliseconds
+	Start                    // keep the log up to Index; Body is the active's clock in milliseconds
 	Fill                     // Start, for a copy that is far behind
 	Refill                   // Start, for a copy that must take a snapshot
 	Append                   // Body is the records from Index on; the log is saved up to Saved
@@ -26,7 +26,7 @@ const (
 	History                  // Index is 1 if the copy has its older history, so that it can take over, and else 0
 	Leave                    // the copy has sealed: later answers on this link say nothing of it
 	Backlog                  // Index is 0 unless the copy is far behind in applying its log (backlog.go)
-	Offer                    // from level 4 on: Open, followed at once by the records after Saved (offer.go)
+	Offer                    // Open, followed at once by the records after Saved (offer.go)
 	Accept                   // the copy takes them, and its log ends at Index
 )
 

@@ -3,7 +3,6 @@ package partition
 import (
 	"time"
 
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/log"
 	"example.com/baton/internal/storage/record"
@@ -24,7 +23,7 @@ const offerBytes = log.MaxChunkBytes
 
 // offerEpoch has the members sent an Offer in place of their Open.
 func (c *Copy) offerEpoch() {
-	if c.formatLevel() < format.Level4 || c.log.BytesAfter(c.log.Saved, offerBytes) >= offerBytes {
+	if c.log.BytesAfter(c.log.Saved, offerBytes) >= offerBytes {
 		return
 	}
 	for _, f := range c.lead.required {

@@ -9,7 +9,7 @@ import (
 
 // acquainted is atLevel4 with a as the active, after an epoch of b's. So c has read the clocks of both.
 func acquainted(t *testing.T) (k *cluster, a, b, c *node) {
-	k, a, b, c = atLevel4(t)
+	k, a, b, c = inSecondEpoch(t)
 	for _, members := range [][]*node{set(b, a, c), set(a, b, c)} {
 		k.epoch(partmap.Failover, members)
 		k.settle(a, b, c)

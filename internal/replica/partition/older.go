@@ -54,7 +54,7 @@ func (c *Copy) holdOlder(m *partmap.Map) {
 			needed = needed || lacked
 		}
 	}
-	lacks := c.formatLevel() >= format.Level4 && c.files.MaySearch(&c.log) && c.files.Bounds().Gone.Index < c.log.PiecesStart().Index
+	lacks := c.files.MaySearch(&c.log) && c.files.Bounds().Gone.Index < c.log.PiecesStart().Index
 	if moved := c.files.SetNeeded(needed, lacks, c.sources(m)); moved {
 		c.historyMoved()
 	}
@@ -65,15 +65,15 @@ func (c *Copy) owes(r *record.Consumer) bool {
 	if r.Reset || r.Seq < max(c.oldestBranchSeq(), c.files.Bounds().Gone.Seq) {
 		return false
 	}
-	// A name with Resync has said that a snapshot will do. Below format level 4 the bounds do not outlive a restart.
-	return c.env.HoldHistory || !r.Filter.Resync && c.formatLevel() >= format.Level4
+	// A name with Resync has said that a snapshot will do.
+	return c.env.HoldHistory || !r.Filter.Resync
 }
 
 // Bounds returns the copy's bounds, and whether there are any to store.
 func (c *Copy) Bounds() (_ files.Bounds, store bool) {
 	c.lock()
 	defer c.unlock()
-	return c.files.Bounds(), c.files.StoresBounds(c.formatLevel())
+	return c.files.Bounds(), c.files.StoresBounds()
 }
 
 // LoadBounds follows Load.

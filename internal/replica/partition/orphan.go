@@ -59,7 +59,7 @@ func (c *Copy) mayBeGivenUp() bool {
 		return false
 	}
 	now := c.env.Host.Now()
-	lapsed := !c.env.Permit.Covers(now) || c.env.HistoryAge != 0 && c.env.Permit.lostTouch(now) // first, since a permit comes after its map
+	lapsed := !c.env.Permit.Covers(now) // first, since a permit comes after its map
 	m := c.env.view.Load()
 	return lapsed || !m.Live(c.env.Self) || c.unvetted(m)
 }

@@ -18,9 +18,7 @@ var errNoPermit = errors.New("the node has no permit")
 type Permit struct {
 	_     [64]byte // every command reads it, so it shares no cache line with a counter
 	until atomic.Int64
-	// inTouch takes its place for history at format level 3, where no recovery outwaits it.
-	inTouch atomic.Int64
-	_       [64]byte
+	_     [64]byte
 }
 
 // Until is when it runs out.
@@ -33,14 +31,6 @@ func (p *Permit) Set(until host.Instant) { p.until.Store(int64(until)) }
 func (p *Permit) Covers(now host.Instant) bool {
 	until := p.until.Load()
 	return int64(now) < until || until == 0
-}
-
-// SetInTouch says until when a node at level 3 would have heard of any recovery. At a later level it is 0.
-func (p *Permit) SetInTouch(until host.Instant) { p.inTouch.Store(int64(until)) }
-
-func (p *Permit) lostTouch(now host.Instant) bool {
-	until := p.inTouch.Load()
-	return until != 0 && until <= int64(now)
 }
 
 // lacksPermit goes by the last Tick for a request that brings no time, as one does that must never park.

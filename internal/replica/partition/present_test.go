@@ -17,7 +17,7 @@ func (n *node) wantPresentOf(active *node) {
 }
 
 func TestASlowHeartbeatDoesNotChangeTheAgesOfRecords(t *testing.T) {
-	k, a, b, _ := atLevel4(t)
+	k, a, b, _ := inSecondEpoch(t)
 	b.keeper.Env.HistoryAge = partition.Age(time.Hour)
 	sentMs := a.nowMs()
 	k.wait(time.Second)
@@ -30,7 +30,7 @@ func TestASlowHeartbeatDoesNotChangeTheAgesOfRecords(t *testing.T) {
 }
 
 func TestASlowStartDoesNotChangeTheAgesOfRecords(t *testing.T) {
-	k, a, b, c := atLevel4(t)
+	k, a, b, c := inSecondEpoch(t)
 	k.epoch(partmap.Fill, set(a, b), c)
 	a.learn()
 	a.tick()

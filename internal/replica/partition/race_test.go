@@ -58,7 +58,7 @@ func TestRoleChangesRaceStreamsWritesAndDisconnects(t *testing.T) {
 		}
 		r := &racer{self: partmap.Member{Node: partmap.NodeID(i + 1), Boot: 1}, outlet: partition.NewOutlet(nobody{}, 5*time.Millisecond)}
 		env := &partition.Env{
-			Self: r.self, Settings: m.Settings, FailureTimeout: time.Minute,
+			Self: r.self, Settings: m.Settings, FailureTimeout: time.Minute, ClockMs: func(host.Instant) int64 { return nowMs },
 			Journal: must(journal.Create(h, blockfile.Owner{}, 64<<20)), Arena: store.NewArena(), Log: slog.New(slog.DiscardHandler), Attention: nobody{}, Go: h.Go,
 		}
 		var syncer sync.WaitGroup

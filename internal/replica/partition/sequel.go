@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
@@ -52,9 +51,6 @@ func (c *Copy) ReadSequel(disk host.Disk, epoch record.Epoch, branch record.Bran
 
 // addLedger gives the loans and debts that trimmed records have left open. A trim waits for a snapshot, which has those.
 func (c *Copy) addLedger(disk host.Disk, epoch record.Epoch, s *history.Sequel) error {
-	if c.FormatLevel() < format.Level4 {
-		return nil
-	}
 	snapshot, err := c.OpenSnapshot(disk, epoch)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrBusy, err)

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/replica/admit"
 )
 
@@ -31,10 +30,7 @@ func (t *Txn) mayLeaveExpiries() bool {
 		return false
 	}
 	c := t.copy
-	sureMs := c.log.TimeMs
-	if c.formatLevel() >= format.Level4 { // below that, no time is saved for a restart
-		sureMs = max(sureMs, t.Tx.Now()-surelyPassedMs)
-	}
+	sureMs := max(c.log.TimeMs, t.Tx.Now()-surelyPassedMs)
 	passedMs := t.Tx.PassedMs()
 	return passedMs != 0 && passedMs <= sureMs && t.Tx.ToldMs() <= c.log.TimeMs
 }

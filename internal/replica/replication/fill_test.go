@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/format"
 )
 
 const roundTrip = 10 * time.Millisecond
@@ -59,7 +58,6 @@ func TestOlderHistoryTakesNoRoundTripForEachPiece(t *testing.T) {
 // slowRefill returns a pair in which b has begun a refill that takes some hundred milliseconds.
 func slowRefill(t *testing.T) *pair {
 	p := newPair(t, 1, 1<<30)
-	p.m.Raised = &partmap.Raise{Level: format.Level4}
 	p.write(p.a, 50)
 	must(0, p.a.Keeper.Snapshot(p.a.Copies.Get(0)))
 	p.a.Machine.Disk().Latency = 50 * time.Millisecond

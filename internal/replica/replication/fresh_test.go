@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/replica/admit"
 	"example.com/baton/internal/replica/partition"
 )
@@ -13,7 +12,6 @@ import (
 // withLongLog returns a pair in which a has 6 MB of log, for 100 KB of keys, and no snapshot.
 func withLongLog(t *testing.T) *pair {
 	p := newPair(t, 1, 1<<30)
-	p.m.Raised = &partmap.Raise{Level: format.Level4}
 	p.a.Copies.SetMap(p.m, nil, nil, 0)
 	p.write(p.a, 3000)
 	return p

@@ -13,6 +13,7 @@ import (
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/cluster/peer"
+	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/platform/scheduler"
@@ -59,6 +60,7 @@ func newPair(t testing.TB, seed uint64, historyBudget int64) *pair {
 	p := &pair{TB: t, world: simhost.NewWorld(seed)}
 	t.Cleanup(p.world.Close)
 	p.m = (&partmap.Map{Settings: partmap.Settings{Partitions: 1, Copies: 2, MinCopies: 1}}).Blank()
+	p.m.BeginAt(format.Latest)
 	p.a = &node{Machine: p.world.NewMachine("a"), self: partmap.Member{Node: 1}, budget: historyBudget}
 	p.b = &node{Machine: p.world.NewMachine("b"), self: partmap.Member{Node: 2}, budget: 1 << 30}
 	p.boot(p.a)

@@ -7,7 +7,6 @@ import (
 	"io"
 
 	"example.com/baton/internal/cluster/peer"
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/replica/files"
 	"example.com/baton/internal/replica/partition"
@@ -138,8 +137,6 @@ func (u *supplier) sendSnapshot(source *partition.Copy, q *bulkRequest) error {
 			return u.conn.Send()
 		case err != nil:
 			source.ReadFailed(nil, err)
-		case u.Map().Level() < format.Level4 && !source.Leads(q.Epoch): // an older filler would throw it away
-			return partition.ErrEpochChanged
 		default:
 			a := u.advise(class)
 			err = u.conn.Send(a[:], block)

@@ -1,6 +1,6 @@
 package history
 
-// A trim needs a new snapshot of every copy, though few of its keys may have changed. So from format level 4 on, a
+// A trim needs a new snapshot of every copy, though few of its keys may have changed. So a
 // snapshot can be two files: a whole one from earlier, and a layer with the keys that have changed since. The layer's
 // mask has a bit for each change in the whole file, which is set if that is out of date.
 //

@@ -83,7 +83,7 @@ const (
 	Set
 	SortedSet
 	List
-	Timeline // what Redis calls a stream. It needs format level 4, and consumers get it only if they ask for it.
+	Timeline // what Redis calls a stream. Consumers get it only if they ask for it.
 
 	LastType = Timeline
 )
@@ -105,7 +105,7 @@ const MaxExpireValueBytes = 64 << 10
 // a run of elements (see AppendElement), and its Patch is a splice: AppendSplice,
 // then the elements to insert. An Overwrite has an Overwriting, and a Cut a splice that inserts nothing.
 // A timeline is a run of members too (package timeline), and its Cut has the first and last names to go, as elements.
-// The ops on fields are in fields.go. A Rename has the type and deadline of the key that it moves, and needs format level 4.
+// The ops on fields are in fields.go. A Rename has the type and deadline of the key that it moves.
 type Change struct {
 	Op       Op
 	Type     Type

@@ -15,7 +15,6 @@ import (
 //	| prefixes: 8, if bound | generation: 8, unless zero | name |
 //
 // A record of format 1 is one with no flags: its owner had 8 bytes, and tokens are below 2^53.
-// Generation and Forgotten need format level 4.
 type Consumer struct {
 	Name string
 	// Owner is the token of the process that may move the position. Zero forgets the consumer.

@@ -13,7 +13,7 @@ import (
 //	record:  | header | changes | message… | fence: 8 | epoch: 4 | length of the messages: 4 | outcome, if any |
 //	message: | sharded: 1 | channel length | channel | payload length | payload |
 //
-// The record is of KindChanges, with hasMail set in its kind. It may have no changes. It needs format level 4.
+// The record is of KindChanges, with hasMail set in its kind. It may have no changes.
 type Mail []byte
 
 const (

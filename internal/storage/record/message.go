@@ -13,7 +13,7 @@ type Message struct {
 // A message's flags.
 const (
 	isSharded = 1 << iota
-	isStamped // from format level 4
+	isStamped
 )
 
 // AppendHead appends all of m's encoding but the payload. The stamp is nil unless m has come as a partition's Mail.

@@ -32,7 +32,7 @@ const (
 	KindBranch                   // the start of an epoch
 	KindConsumer                 // a named consumer's owner and position
 	KindMessage                  // a published message
-	KindPosted                   // the records whose Mail is at its homes; from format level 4
+	KindPosted                   // the records whose Mail is at its homes
 )
 
 // HeaderBytes is the size of a record without its body.

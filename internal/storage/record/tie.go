@@ -10,7 +10,7 @@ import (
 //
 //	| header | changes | tie | length of the tie: 4 | mail, if any | outcome, if any |
 //
-// The record is of KindChanges, with hasTie set in its kind. It needs format level 4.
+// The record is of KindChanges, with hasTie set in its kind.
 
 const (
 	hasTie = 0x20

@@ -13,10 +13,6 @@ import (
 // ExpiryChannel is where those keys' expiries are heard.
 const ExpiryChannel = "__keyevent@0__:expired"
 
-// AllPosted is the Note of the receipts of a cluster that was at format level 4 or later throughout.
-// At level 3 a transaction that is in doubt may be saved without its messages.
-const AllPosted = "all posted"
-
 // nodePatience is how long a node waits for a partition, as a gateway does for its timeout.
 const nodePatience = int64(4 * time.Second)
 
@@ -27,7 +23,6 @@ type messages struct {
 	subscriptions []*call
 	receipts      map[string]bool // nil unless they were read
 	receiptsAt    int64
-	allPosted     bool
 }
 
 type publication struct {
@@ -47,7 +42,7 @@ func (m *messages) publishedBy(p *publication) (by int64, certain bool) {
 	if p.Fate == answered {
 		return p.got, true
 	}
-	return m.receiptsAt, m.allPosted && m.receipts[p.Mark]
+	return m.receiptsAt, m.receipts[p.Mark]
 }
 
 func (k *checker) loadMessages(c *call) {
@@ -56,7 +51,7 @@ func (k *checker) loadMessages(c *call) {
 	case KindSubscription:
 		m.subscriptions = append(m.subscriptions, c)
 	case KindReceipts:
-		m.receipts, m.receiptsAt, m.allPosted = map[string]bool{}, c.got, c.Note == AllPosted
+		m.receipts, m.receiptsAt = map[string]bool{}, c.got
 		for _, mark := range as[[]any](new(parser), c.Reply) {
 			m.receipts[as[string](new(parser), mark)] = true
 		}

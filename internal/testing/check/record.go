@@ -49,7 +49,7 @@ const (
 	// each message. Its end was asked for at Left, if at all, and came at Ended.
 	KindSubscription Kind = "subscription"
 	// KindReceipts has a Reply that lists the marks of the publishing transactions that were saved. Their keys had expired by Got.
-	// Its Note is AllPosted if their messages had to be published by then too.
+	// Their messages had to be published by then too.
 	KindReceipts Kind = "receipts"
 	// KindStuck says that a healed cluster did not do what Note says.
 	KindStuck Kind = "stuck"

@@ -88,7 +88,7 @@ func Run(ctx context.Context, options Options) (_ []check.Event, err error) {
 	}
 	defer func() { err = errors.Join(err, r.cluster.Close(), os.RemoveAll(r.images())) }()
 	r.Workload.Addrs, r.Workload.Messages = r.cluster.Addrs(), !r.Workload.Sweeps
-	r.Workload.Crossings, r.Workload.OlderGateways = r.Cluster.Level != format.Level3, r.Mixed != ""
+	r.Workload.Crossings, r.Workload.OlderGateways = true, r.Mixed == testcluster.OldestRelease.Name
 	r.Workload.AtomicBare = cmp.Or(r.Cluster.Level, format.Latest) >= format.Level5
 	r.record.Watch(r.Workload.Addrs...)
 	if err := r.startGateways(ctx); err != nil {

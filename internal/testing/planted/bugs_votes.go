@@ -5,7 +5,7 @@ var _ = area([]bug{
 	{
 		name: "restarted-voter-votes-at-once", family: "votes", test: "control/consensus.TestRestartedVoterDoesNotAcknowledgeADeposedLeader",
 		symptom: "raft:",
-		edits:   []edit{{"control/consensus/rejoin.go", "g.bootAt = true, now", "g.bootAt = false, now"}},
+		edits:   []edit{{"control/consensus/group.go", "g.abstaining = true", "g.abstaining = false"}},
 	},
 	{
 		name: "no-floor", family: "votes", test: "control/consensus.TestRestartedVoterSupportsNoLogBehindTheBestReported",

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -57,15 +56,6 @@ func (c *cluster) noteClocks() {
 	}
 }
 
-// mostJump is how far a partition's time may have jumped forward, in a run whose clocks drift. No change of active may
-// make it. A restart of all members can, but only at format level 3, which does not save the time.
-func (c *cluster) mostJump() time.Duration {
-	if c.shape.Level == format.Level3 && c.counts["epochs: recovery"]+c.counts["epochs: forced-recovery"] > 0 {
-		return c.world.Now() / 20
-	}
-	return 0
-}
-
 // skews gives each branch the skew of the map that began its epoch. Drift and pauses can take the steady clocks far enough
 // from the wall clocks for a new one.
 func (c *cluster) skews() func(partition int, branch string) int64 {
@@ -97,12 +87,10 @@ func (c *cluster) ageOf(p int, through record.Point) time.Duration {
 }
 
 // clocksApart is how far the limit may be off: by the clocks' rates, and by the pauses that stopped a clock, as far as
-// the clocks have been seen to differ. Drift that has built up counts only at level 3.
+// the clocks have been seen to differ.
 func (c *cluster) clocksApart() time.Duration {
 	forRates, most := c.shape.node.HistoryAge/20, c.clocksStood
-	if c.shape.drifts && c.shape.Level == format.Level3 { // a node that has just started knows only its own clock
-		most += c.world.Now() / 20
-	} else if c.shape.drifts {
+	if c.shape.drifts {
 		most += min(forRates, c.world.Now()/20)
 	}
 	return min(c.clockSpread+forRates, most)

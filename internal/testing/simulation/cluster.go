@@ -126,7 +126,6 @@ func runCluster(r *run, shape shape, plot func(*cluster) error) error {
 	if c.shape.drifts { // the clocks of deadlines drift too
 		options.ClockDrift = 0.025
 		options.Shortening += options.ClockDrift
-		options.ExpirySlack += c.mostJump()
 	}
 	if c.shape.drifts || c.counts[clockStopped] > 0 {
 		options.Skew = c.skews()

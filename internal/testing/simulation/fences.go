@@ -4,15 +4,14 @@ import (
 	"slices"
 	"time"
 
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/replica/partition"
 )
 
 // strandASet cuts a partition's whole set off from the other nodes, but not from each other or from the clients.
-// It reports whether it has, which takes a majority of other nodes, and the level at which a recovery fences.
+// It reports whether it has, which takes a majority of other nodes.
 func (c *cluster) strandASet() bool {
 	e := c.latest.Entries[c.rand.IntN(c.shape.Partitions)]
-	if c.latest.Level() < format.Level4 || 2*len(e.Set) >= len(c.latest.Voters()) {
+	if 2*len(e.Set) >= len(c.latest.Voters()) {
 		return false
 	}
 	c.beginRescue()
@@ -48,7 +47,7 @@ func (c *cluster) strand(servers []*server) {
 func (c *cluster) auditFences() {
 	for p, e := range c.latest.Used() {
 		forced := c.forced[p]
-		if !forced.fenced || e.Fenced() {
+		if forced.epoch == 0 || e.Fenced() {
 			continue
 		}
 		for _, s := range c.inService() {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -32,5 +33,30 @@ func TestEveryPermitIsLimitedByTheTimeTheLevelRises(t *testing.T) {
 				c.violate("%s has an unlimited permit", s)
 			}
 		}
+	})
+}
+
+// The set is cut off just as the upgrade is finished, and a new line of maps raises the level without it.
+func TestASetThatMissedTheUpgradeHasStoppedBeforeItsSuccessorServes(t *testing.T) {
+	layout := pairAmongFive
+	layout.Level = format.Oldest
+	playDisaster(t, layout, func(c *cluster) {
+		set := c.membersOfFirst()
+		rest := slices.DeleteFunc(c.inService(), func(s *server) bool { return slices.Contains(set, s) })
+		finishing := false
+		rest[0].ask(admin.Request{Op: admin.OpFinishUpgrade}, func(_ any, err error) {
+			c.expect(err)
+			c.strand(set)
+			finishing = true
+		})
+		c.expect(c.await("the first stamp", roleLimit, func() bool { return finishing }))
+		c.expect(c.pass(time.Second))
+		c.loseRaftFile(rest[1])
+		c.heal()
+		c.expect(c.pass(2 * time.Second))
+		c.forceVote(rest)
+		c.expect(c.await("the level to rise", settleTime, func() bool { return c.latest.Level() == format.Latest }))
+		c.recoverFirst()
+		c.call(set[0]).send("SET seat bob", "GET seat").expect("-", "-")
 	})
 }

@@ -69,9 +69,8 @@ func (c *cluster) forgetKept() {
 
 // forcing is a partition's last forced recovery.
 type forcing struct {
-	epoch  record.Epoch
-	fenced bool
-	kept   *logEnd // nil if its node went down before that was seen
+	epoch record.Epoch
+	kept  *logEnd // nil if its node went down before that was seen
 }
 
 type holding struct {

@@ -8,7 +8,6 @@ import (
 
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
@@ -141,9 +140,9 @@ func (c *cluster) strikeVoters() {
 		victims = present[1+c.rand.IntN(len(present)-1):] // one keeps its folder
 	}
 	c.beginRescue()
-	for i, s := range away {
+	for _, s := range away {
 		brief := !old && c.oneIn(3)
-		if c.sendAway(s, i < c.shape.MinCopies-1 || c.latest.Level() >= format.Level4, brief); brief {
+		if c.sendAway(s, brief); brief {
 			c.world.After(c.upTo(4*time.Second), s.comeBack)
 		}
 	}
@@ -159,12 +158,11 @@ func (c *cluster) strikeVoters() {
 	}
 }
 
-// sendAway keeps a server out of reach. Below level 4, nothing fences those that live on, so they must be too few to save a write.
-// A cut will do only for a brief absence, since the end of another may heal it.
-func (c *cluster) sendAway(s *server, mayLive, brief bool) {
+// sendAway keeps a server out of reach. A cut will do only for a brief absence, since the end of another may heal it.
+func (c *cluster) sendAway(s *server, brief bool) {
 	p, end, undo := s.Process(), s.ail("away"), func() {}
 	switch {
-	case !mayLive || p == nil || c.oneIn(2):
+	case p == nil || c.oneIn(2):
 		c.did("fault: away and down", s)
 		s.end(c.oneIn(2))
 	case !brief || c.oneIn(2):
@@ -381,7 +379,7 @@ func (c *cluster) guardTreasure() {
 // those may saved writes be given up.
 func (c *cluster) judgeForced(m *partmap.Map, p int) {
 	c.lossy = true
-	forced := forcing{epoch: m.Entries[p].Epoch, fenced: m.Level() >= format.Level4}
+	forced := forcing{epoch: m.Entries[p].Epoch}
 	c.forced[p] = forced
 	if !c.rescuing {
 		c.violate("recover: partition %d was forced again after the cluster had been rescued", p)

@@ -74,8 +74,8 @@ func Run(family Family, seed uint64, trace io.Writer) Result {
 		shape := newShape(r).withLevel(seed).withOtherTiming(r).withAge(seed).withReads(seed).withLoads(seed).withGateways(r)
 		shape.databases = pick(r, 1, 2, 3)
 		err = runCluster(r, shape, (*cluster).weatherStorm)
-	case Transactions, Queues, Sweeps: // which need the latest format level
-		s := newShape(r).withOtherTiming(r).withAge(seed).withReads(seed).withLoads(seed).withGateways(r)
+	case Transactions, Queues, Sweeps:
+		s := newShape(r).withLevel(seed).withOtherTiming(r).withAge(seed).withReads(seed).withLoads(seed).withGateways(r)
 		s.crossings, s.queues, s.sweeps = true, family == Queues, family == Sweeps
 		s.ballast, s.bulky = s.ballast && !s.sweeps, family == Transactions && seed%4 == 3
 		if s.bulky { // whose records fill a piece, as ballast does

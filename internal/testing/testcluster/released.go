@@ -9,7 +9,7 @@ import (
 	"example.com/baton/internal/format"
 )
 
-// A Release is an earlier one, with which this one can share a cluster.
+// A Release is an earlier one.
 type Release struct {
 	Name   string
 	Level  format.Level // the latest that it knows
@@ -18,10 +18,13 @@ type Release struct {
 
 // The releases from which a running cluster can be upgraded.
 var (
-	OldestRelease = Release{"v0.3.0", format.Level3, "1b2439f8cfaaf6fc1805ce48b2fd3bf01cc3fee5"}
-	LastRelease   = Release{"v0.4.0", format.Level4, "5083841048cc2424ecd2d463369e0c58d4b97f25"}
+	OldestRelease = Release{"v0.4.0", format.Level4, "5083841048cc2424ecd2d463369e0c58d4b97f25"}
+	LastRelease   = Release{"v0.4.1", format.Level4, "e4f9a9eb77917caed733a5a85d035210a46b2bc1"}
 	Releases      = []Release{OldestRelease, LastRelease}
 )
+
+// RetiredRelease is the last whose cluster must be stopped for an upgrade to this one.
+var RetiredRelease = Release{"v0.3.0", format.Level3, "1b2439f8cfaaf6fc1805ce48b2fd3bf01cc3fee5"}
 
 // Build builds the release from the git history into the module's bin folder, unless it is there, and returns its path.
 func (r Release) Build() (string, error) {

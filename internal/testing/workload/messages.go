@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/testing/check"
 )
@@ -19,7 +18,6 @@ import (
 // check/messages.go says what the receipts and the keys that expire are for.
 type messaging struct {
 	subscribers *threads
-	allPosted   bool        // the cluster promises that, even of transactions in doubt
 	over        atomic.Bool // all is published, and every key has expired
 }
 
@@ -48,7 +46,6 @@ func (w *Workload) startMessaging() {
 	if !w.config.Messages {
 		return
 	}
-	w.allPosted = w.level() >= format.Level4
 	for i, door := range append([]string{""}, w.config.Gateways...) {
 		for n := range 2 {
 			c := w.newClient(fmt.Sprint("publisher", i, "-", n), patience)
@@ -59,19 +56,6 @@ func (w *Workload) startMessaging() {
 			w.subscribers.start(func() { w.runSubscriber(fmt.Sprint("subscriber", i, "-", n), door, topic) })
 		}
 	}
-}
-
-// level returns the cluster's format level, or the oldest if no node tells it.
-func (w *Workload) level() format.Level {
-	for _, addr := range w.config.Addrs {
-		c := w.dial("postmaster", addr, w.config.Haste)
-		level, told := c.unrecorded("BATON", "LEVEL").(int64)
-		c.close()
-		if told {
-			return format.Level(level)
-		}
-	}
-	return format.Oldest
 }
 
 func (c *client) runPublisher() {
@@ -226,11 +210,7 @@ func (w *Workload) finishMessaging() (served bool) {
 	}
 	if served {
 		now := w.record.Now()
-		receipts := check.Event{Kind: check.KindReceipts, Sent: now, Got: now, Reply: all}
-		if w.allPosted {
-			receipts.Note = check.AllPosted
-		}
-		w.record.Add(receipts)
+		w.record.Add(check.Event{Kind: check.KindReceipts, Sent: now, Got: now, Reply: all})
 		w.host.Sleep(w.config.Block) // so that even an uncertain clock shows that the subscribers left afterwards
 	}
 	w.over.Store(true)

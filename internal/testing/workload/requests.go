@@ -24,10 +24,10 @@ const (
 	Blocking     Family = "blocking"
 	Transactions Family = "transactions"
 	Scripts      Family = "scripts"
-	Queues       Family = "queues" // a Redis stream with a group. It needs format level 4, and so must be asked for.
+	Queues       Family = "queues" // a Redis stream with a group. It must be asked for.
 )
 
-// Families lists those that any cluster takes.
+// Families lists those of a run by default.
 func Families() []Family {
 	return []Family{Strings, Deadlines, Hashes, Sets, SortedSets, Lists, Blocking, Seats, Transactions, Scripts}
 }

@@ -54,8 +54,6 @@ type Config struct {
 	// Addr and ClusterAddr are where clients reach the two ports, and TLS says that those need it.
 	Addr, ClusterAddr string
 	TLS               bool
-	// Exposed, if set, says what the gateway lacks if it serves other machines in the clear without leave to.
-	Exposed func() error
 	// Users returns who may log in now. A client's password is checked here, and then used on its links.
 	Users func() auth.Users
 	// LinkPassword, if set, gives each new link its password instead. It is for a program that is its own gateway's only client.
@@ -111,12 +109,5 @@ func (c *Config) fillDefaults() {
 
 // Program describes the gateway's release to the cluster.
 func (c *Config) Program() admin.Program {
-	p := admin.Program{Version: c.Version, MaxLevel: format.Latest}
-	if c.Exposed == nil {
-		return p
-	}
-	if err := c.Exposed(); err != nil {
-		p.Obstacle = err.Error()
-	}
-	return p
+	return admin.Program{Version: c.Version, MaxLevel: format.Latest}
 }
