@@ -8,7 +8,7 @@ package files
 //
 //   - If some copy does, the search goes on, and an active hands over to such a member. That one has more history, so
 //     handovers never go round in a circle. It sees to any name that is further behind in the same way.
-//   - If none does, no name can be served from before this copy's history. The search ends as any other does.
+//   - If none does, no name can be served from before this copy's history. Later changes may be held all the same.
 
 import (
 	"slices"
@@ -20,8 +20,12 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-// askAgainTime is how long a copy with no room goes by the others' answers.
-const askAgainTime = 2 * time.Second
+const (
+	// askAgainTime is how long a copy with no room goes by the others' answers.
+	askAgainTime = 2 * time.Second
+	// crampedTime is longer than the usual wait for the next trim. See Cramped.
+	crampedTime = 20 * time.Second
+)
 
 // Need is the position of the name that is least far behind, of those whose changes a copy lacks.
 type Need struct {
@@ -45,12 +49,19 @@ func (f *Files) SetNeed(need Need, now host.Instant) (moved bool) {
 		o.askAgainAt = now.Add(askAgainTime)
 	}
 	o.need = need
+	if now >= f.crampedUntil {
+		f.crampedUntil = 0
+	}
 	if need.Named || o.crowdedOut.Index <= o.trimmed.Index {
 		return false
 	}
-	o.trimmed = o.crowdedOut
+	o.trimmed, f.crampedUntil = o.crowdedOut, now.Add(crampedTime)
 	return true
 }
+
+// Cramped reports that a name has only just read past what was crowded out. The next trim is likely to leave it behind
+// again, so a copy that took the partition back now would soon hand it over once more.
+func (f *Files) Cramped() bool { return f.crampedUntil != 0 }
 
 // Holders lists the nodes that have what a name needs and this copy has no room for.
 func (f *Files) Holders() []partmap.NodeID { return f.older.holders }
@@ -69,6 +80,14 @@ func (f *Files) EndProbe(l *log.Log, answer Supply) {
 		o.failed = slices.DeleteFunc(o.failed, func(id partmap.NodeID) bool { return id == fetch.Source })
 		o.waitingSince, o.outwaited, o.lastCall = 0, false, false
 	}
+}
+
+// giveUpNeed follows a probe that all have refused. That shows only that the name's next change is gone, so the search
+// starts again for the later ones. Nothing tells which record had that change, so the bounds keep their indexes.
+func (f *Files) giveUpNeed(l *log.Log) {
+	o := &f.older
+	o.trimmed = record.Point{Index: f.unwanted(l).Index, Seq: o.need.After + 1}
+	o.gone.Seq, o.round = o.trimmed.Seq, round{}
 }
 
 // HoldsOlder answers such a probe. It says whether the log has the changes after a position, up to a record of a branch.

@@ -111,8 +111,13 @@ type Absence struct {
 // EndSearch follows SearchIsOver.
 func (f *Files) EndSearch(l *log.Log, from Sources) Absence {
 	o, start, silent := &f.older, l.PiecesStart(), f.Unrefused(from)
+	final := o.excused || len(silent) == 0
+	if final && o.probed {
+		f.giveUpNeed(l)
+		return Absence{Partition: from.Partition, Point: o.gone, Branch: l.BranchAt(o.gone.Index), Silent: silent}
+	}
 	o.absent = start
-	if o.excused || len(silent) == 0 {
+	if final {
 		o.gone = start
 	}
 	return Absence{from.Partition, start, l.BranchAt(start.Index), o.mending, silent, o.owed, o.awaited && len(silent) > 0 && !o.excused}

@@ -9,6 +9,7 @@
 package files
 
 import (
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/ledger"
 	"example.com/baton/internal/replica/log"
 	"example.com/baton/internal/storage/history"
@@ -39,8 +40,9 @@ type Files struct {
 	Mail    Mail
 	Ledger  ledger.Stored
 
-	older older
-	pins  []*Pin
+	older        older
+	pins         []*Pin
+	crampedUntil host.Instant // 0 unless the copy is Cramped
 }
 
 // Mail is what a snapshot has of an outbox.

@@ -47,7 +47,7 @@ type Follower struct {
 	start       Kind
 	listed      bool // to be pulled
 	awaitsLease bool // it is on its outlet's list of lessees
-	hasHistory  bool
+	history     stock
 	hasBacklog  bool
 	inSet       bool
 	required    bool
@@ -204,7 +204,7 @@ func (c *Copy) fromFollower(from partmap.Member, m *Message, now host.Instant) {
 	case m.Kind == Accept && f.state == offered && f.Member == from:
 		f.heardAccept(m.Index)
 	case m.Kind == History && f.Member == from:
-		if f.hasHistory = m.Index != 0; f.hasHistory {
+		if f.history = stock(m.Index); f.history != lacking {
 			c.askForTick()
 		}
 	case m.Kind == Backlog && f.Member == from:
@@ -232,7 +232,7 @@ func (c *Copy) identify(f *Follower, from partmap.Member) *Follower {
 // negotiate decides how much of its log a follower keeps, and how it gets the rest.
 func (c *Copy) negotiate(f *Follower, m *Message) {
 	_, keep := record.Agree(c.log.Branches, c.log.Last, decodeBranches(m.Body), record.Point{Index: m.Index})
-	f.state, f.start, f.next, f.told, f.silentSince, f.hasHistory = starting, Start, keep.Index+1, 0, 0, false
+	f.state, f.start, f.next, f.told, f.silentSince, f.history = starting, Start, keep.Index+1, 0, 0, lacking
 	f.hasBacklog = false
 	switch {
 	case keep.Index < m.Saved, keep.Index < c.log.Floor().Index, keep.Index == 0 && c.hasSnapshotToSend():

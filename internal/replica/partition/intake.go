@@ -32,7 +32,7 @@ type Intake struct {
 	// told is the active's saved point. The copy's own never passes what it has synced, so that
 	// no snapshot gets ahead of the journal.
 	told        record.Index
-	toldHistory bool    // what its last History message said
+	toldHistory stock   // what its last History message said
 	toldBacklog backlog // and its last Backlog message
 	gaining
 
@@ -82,7 +82,7 @@ func (c *Copy) fromActive(in *Inlet, m *Message, now host.Instant) *Intake {
 		c.cut(m.Index)
 		fallthrough
 	case Refill:
-		f.state, f.told, f.toldHistory, f.kept = filling, 0, false, 0
+		f.state, f.told, f.toldHistory, f.kept = filling, 0, lacking, 0
 		f.readClock(m, now)
 		return f
 	case Append:
@@ -173,11 +173,28 @@ func (f *Intake) save() {
 	f.tellBacklog()
 }
 
-func (f *Intake) hasHistory() bool { return f.state == live && !f.copy.lacksHistory() }
+// stock is what a follower says of its older history.
+type stock uint8
 
-// tellHistory sends the active a History message, if the copy has gained or lost its older history since the last.
+const (
+	lacking stock = iota
+	complete
+	cramped // complete, but see files.Files.Cramped. It arises only from format level 5 on.
+)
+
+func (f *Intake) history() stock {
+	switch {
+	case f.state != live || f.copy.lacksHistory():
+		return lacking
+	case f.copy.files.Cramped():
+		return cramped
+	}
+	return complete
+}
+
+// tellHistory sends the active a History message, if there is news of its older history since the last.
 func (f *Intake) tellHistory() {
-	if f.hasHistory() != f.toldHistory {
+	if f.history() != f.toldHistory {
 		f.list()
 	}
 }
@@ -203,10 +220,9 @@ func (f *Intake) pull(out []byte) []byte {
 			m.Body = nil // with no branches, none of its saved records agrees with the active's
 		}
 		f.state, c.toldPosition = asked, f.epoch
-	case f.hasHistory() != f.toldHistory:
-		if m.Kind, f.toldHistory = History, !f.toldHistory; f.toldHistory {
-			m.Index = 1
-		}
+	case f.history() != f.toldHistory:
+		f.toldHistory = f.history()
+		m.Kind, m.Index = History, record.Index(f.toldHistory)
 	default:
 		return out
 	}

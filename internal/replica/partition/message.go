@@ -23,7 +23,7 @@ const (
 	Refill                   // Start, for a copy that must take a snapshot
 	Append                   // Body is the records from Index on; the log is saved up to Saved
 	Saved                    // the log is saved up to Saved
-	History                  // Index is 1 if the copy has its older history, so that it can take over, and else 0
+	History                  // Index is the copy's stock of older history, which says whether it can take over
 	Leave                    // the copy has sealed: later answers on this link say nothing of it
 	Backlog                  // Index is 0 unless the copy is far behind in applying its log (backlog.go)
 	Offer                    // Open, followed at once by the records after Saved (offer.go)

@@ -118,7 +118,7 @@ func (c *Copy) historyMoved() {
 func (c *Copy) awaitsHistoryOf(f *Follower, m *partmap.Map) bool {
 	set := c.lead.entry.Set
 	whole := len(set) >= m.Copies && !slices.ContainsFunc(set, func(member partmap.Member) bool { return !m.Live(member) })
-	return !f.hasHistory && c.refillsNewCopies() && whole && c.serving() && slices.Contains(m.Plan[c.id], f.Node)
+	return f.history == lacking && c.refillsNewCopies() && whole && c.serving() && slices.Contains(m.Plan[c.id], f.Node)
 }
 
 // reach returns the record that a stream reads next, or 0 if the stream must wait for older history or that is gone.

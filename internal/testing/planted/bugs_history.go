@@ -47,6 +47,10 @@ var _ = area([]bug{
 		edits: []edit{{"replica/partition/older.go", "return member, true, true", "break"}},
 	},
 	{
+		name: "a-refused-probe-gives-up-all-history", test: "testing/simulation.TestANewCopyWithNoRoomDoesNotTakeHistoryForLost", odds: unseen,
+		edits: []edit{{"replica/files/fetch.go", "if final && o.probed {", "if false {"}},
+	},
+	{
 		name: "names-no-donor", test: "testing/simulation.TestHistoryThatAnyCopyHoldsStaysReadable", odds: unseen,
 		edits: []edit{{"control/controller/roles.go", "d.keepDonors(all)", ""}},
 	},

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -61,6 +63,31 @@ func TestAnActiveWithNoRoomForANamesHistoryHandsOver(t *testing.T) {
 	}
 }
 
+// Between commits the name lags by more than the full disk can keep, and at each it needs nothing that was trimmed.
+func TestRolesStayPutWhileAFullDiskKeepsTrimmingANamesHistory(t *testing.T) {
+	playWithAName(t, setOfThree, 1<<30, func(c *cluster) {
+		first := c.active()
+		makeRoom := c.crowdOut(first)
+		for range 3 { // the other program takes what each trim has freed
+			first.Disk().Capacity = first.Disk().Used() + 3*c.shape.node.JournalBytes/2
+			c.expect(c.pass(3 * time.Second))
+		}
+		epoch, trims, write := c.latest.Entries[0].Epoch, c.counts["trims for disk"], "SET ballast "+strings.Repeat("x", 8000)+"\r\n"
+		for range 10 {
+			c.pipeline(c.active(), "CHANGES.FORGET 0 audit\r\nCHANGES.BIND 0 audit NOW\r\n")
+			for range 300 {
+				c.pipeline(c.active(), write)
+				c.expect(c.pass(10 * ms))
+			}
+		}
+		if changes := c.latest.Entries[0].Epoch - epoch; changes > 0 || c.counts["trims for disk"] < trims+10 {
+			c.violate("%d changes of roles in %d trims", changes, c.counts["trims for disk"]-trims)
+		}
+		makeRoom()
+		c.awaitActive(first)
+	})
+}
+
 func TestARestartedCopyStillWantsWhatItsFullDiskTrimmed(t *testing.T) {
 	playWithAName(t, setOfThree, 1<<30, func(c *cluster) {
 		first := c.active()
@@ -89,5 +116,22 @@ func TestANameIsToldOnceEveryFullDiskHasTrimmedItsHistory(t *testing.T) {
 				c.violate("%s still searches", s)
 			}
 		}
+	})
+}
+
+// The name is behind every copy's history, so all refuse the new copy's question. They do hold later changes.
+func TestANewCopyWithNoRoomDoesNotTakeHistoryForLost(t *testing.T) {
+	playWithAName(t, admin.Init{Nodes: 4, Copies: 3, MinCopies: 2}, 2<<20, func(c *cluster) {
+		set := c.membersOfFirst()
+		spare := c.inService()[slices.IndexFunc(c.inService(), func(s *server) bool { return !slices.Contains(set, s) })]
+		set[2].ask(admin.Request{Op: admin.OpDrain, Node: set[2].Name()}, func(_ any, err error) { c.expect(err) })
+		c.expect(c.await("the plan", settleTime, func() bool { return slices.Contains(c.latest.Plan[0], spare.id) }))
+		spare.Disk().Capacity, spare.diskShortUntil = spare.Disk().Used()+c.shape.node.JournalBytes/2, c.world.Now()+time.Hour
+		c.expect(c.pass(5 * time.Second))
+		if !spare.copyOf(0).LacksHistory() || !c.latest.Entries[0].Names(set[2].id) {
+			c.violate("the move has ended without the history")
+		}
+		spare.Disk().Capacity = 1 << 40
+		c.expect(c.await("the move", settleTime, func() bool { return !c.latest.Entries[0].Names(set[2].id) }))
 	})
 }

@@ -158,7 +158,7 @@ func TestAForcedRecoveryRevivesNoRefusedWrite(t *testing.T) {
 		image := old.Disk().Clone()
 		c.expect(c.await("a failover", roleLimit, func() bool { return c.active() != old }))
 		c.eachLink(old, c.world.Heal)
-		shopper.expect("-")
+		shopper.expect("-MOVED")
 		c.expect(c.settle())
 		c.expect(c.pass(floorTime))
 

@@ -1,0 +1,27 @@
+# A short disk made roles flap, and a new copy took history for lost
+
+**Found by** an independent tester of [the fix for one full disk](one-full-disk-cost-a-name-its-history.md) (a model), and the second also by the simulator. Neither was released.
+
+## Roles flapped
+
+**How it showed.** The preferred active's disk was short, and a name committed every 3 s under writes. The partition had 15 to 18 handovers in 30 s, in three seeds.
+
+**Cause.** Each trim left the name behind, so the active handed over. Each commit made that history unwanted, so the partition came back.
+
+**Fix.** For 20 s after a name has read past what it trimmed, a copy says that it is cramped. An active that is in the plan does not hand over to it. The same run then has no handover. Saying that it lacks history would have been less code, but would also hold up its admission, and drains.
+
+**Test.** `TestRolesStayPutWhileAFullDiskKeepsTrimmingANamesHistory`.
+
+## History was taken for lost
+
+**How it showed.** `P1 trim`. A name had lost its place on every copy. A new copy with a full disk logged that no other had any older history, and counted as complete. So a move could end without the history that the others held.
+
+**Cause.** With no room, it asked only who had the name's changes. It took their refusals for refusals of all that it lacked.
+
+**Fix.** They give up only that name's next change, and the search starts again. We first thought of just logging it as a trim for disk. That would have passed the checker, and still ended the move.
+
+**Test.** `TestANewCopyWithNoRoomDoesNotTakeHistoryForLost`.
+
+## Left as it is
+
+While one planned copy has no room for a name's history, a drain of another member waits: it had not ended after 90 s. The member that would leave holds that history, so this is the safe side. The manual says so.
