@@ -151,6 +151,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [online-checking](online-checking.md): Checking every answer at millions of operations a second
 - [stock-clients](stock-clients.md): Checking that no stock client notices a fault
 - [vote-model](vote-model.md): Searching a model of the rule for restarted voters
+- [test-time](test-time.md): What CI built again and again, and how its jobs are dealt out
 - [planted-bugs](planted-bugs.md): Planting bugs, to show that the checks can fail
 - [promises-check](promises-check.md): Checking the promises with a recorder that shares no code with Baton
 - [cases-that-expected-the-old-behaviour](cases-that-expected-the-old-behaviour.md): Why eight testers' scripts were replaced

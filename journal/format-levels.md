@@ -57,3 +57,8 @@ Three more at 59e65e91 gave 50, 27 and 32 for the upgrade, against 84, 17 and 17
 Each also had five handovers of the gateway. Their medians were 36, 14 and 19, against 30, 14 and 13. The worst pair was 99 and 48, in the first run.
 
 At 5f306534, three runs at 87,000, 135,000 and 75,000 a second gave 38, 35 and 32 for the upgrade, against 21, 21 and 16. Each met the target, the last narrowly. The cores waited for the host for 5, 1 and 3 s.
+
+## Retiring level 3
+
+Level 5 takes every new format, and the program no longer runs at level 3, which had a test in 76 files. A node with a folder of format 3 or earlier first greets its peers, and refuses to start if one still runs at that level. Otherwise it stamps the folder with level 4, and the controller's first command raises the map. So no epoch of this release is at level 3, and stopped folders still open.
+A node that was left running out of reach is marked `Unfenced`, so that `recover` has the operator confirm that it has stopped.
