@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/testing/simhost"
@@ -35,7 +36,7 @@ func TestAFolderOfFormat2IsUpgradedOnAFullDiskThroughAPowerCutAtAnyPoint(t *test
 		}
 		h = m.Boot()
 		for _, name := range identityFiles {
-			if file := readIdentityFile(h.Disk(), name); ended && (file.err != nil || file.stamp != blockfile.Current) {
+			if file := readIdentityFile(h.Disk(), name); ended && (file.err != nil || file.stamp != blockfile.StampOf(format.Oldest)) {
 				t.Errorf("%s has the stamp %v: %v", name, file.stamp, file.err)
 			}
 		}

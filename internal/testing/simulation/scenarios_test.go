@@ -80,6 +80,12 @@ var scenarios = []scenario{
 		c.heal()
 		c.expect(c.settle())
 		for _, s := range c.inService() {
+			// A replica can be whole before its next round of heartbeats sets its clock. Until then it must be no active.
+			isSet := func() bool { return s.node.ClockMs(s.Process().Now()) != 0 }
+			if !isSet() && c.serverOf(c.latest.Entries[0].Active.Node) == s {
+				c.violate("%s is the active, and has no clock", s)
+			}
+			c.expect(c.await("its clock", 100*ms, isSet))
 			if off := c.clients.Wall().Sub(time.UnixMilli(s.node.ClockMs(s.Process().Now()))); off.Abs() > 100*ms {
 				c.violate("the clock of %s is %v behind", s, off)
 			}
