@@ -110,7 +110,7 @@ func (g *Group) HeedClaims(edition uint64, now host.Instant) {
 }
 
 // admits filters Raft's messages.
-func (g *Group) admits(m *pb.Message, now host.Instant) bool {
+func (g *Group) admits(m *pb.Message) bool {
 	g.wanted = true
 	switch kind := m.GetType(); {
 	case g.abstaining || g.mustMove():
