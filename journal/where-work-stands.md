@@ -1,0 +1,30 @@
+# Where the work stands
+
+Delete each line when it is done.
+
+## Known bugs, which come before any speed work
+
+- **Losses that a server can fix,** in `docs/known-issues.md`, each with a case: a supervised gateway's crash during a handover or a takeover; under a pop that also publishes; under a pop late in a slow pipeline; and a client that is closed in silence to free memory. `NOSCRIPT` at a handover under a `WATCH` also remains.
+- **[Simulated runs that fail under rushes and bundles](bugs/open-rushes-fail-two-simulated-runs.md):** about 2% of the seeds of `transactions`, `sweeps` and `queues`. Any change that reshuffles the seeds can so fail `TestSample` or the planted bugs' control. Mend these first: the checker's searches that run out of time, and old transactions that get `UNAVAILABLE` while younger ones pass.
+- A bare write that is sent just as its home goes out gets `UNKNOWN`.
+- Not traced: with four kills of a supervised gateway, Celery ran one of 4,000 tasks twice and left one unacknowledged. The order of messages that broke once with rarer ticks was not found again in 2,250 seeds.
+- By reading only: if a copy with a full disk restarts in the middle of a search for history, an unnamed stream there may wait until it has room.
+- Not run yet: 10,000 new seeds; the on-sale through a gateway with two consumers, a kill, a freeze and a stalled disk; a new tester for shared loans and bundles, for the removal of level 3, and for the gateway's split; a check of all promises under faults at a high rate.
+
+## Ground
+
+- Links still share the sessions' reader, and `Copy` has 346 methods, against an aim of 220.
+- The gateway has no `lane` package, and its handover is still in `client`.
+- `docs/formats.md` was not rewritten for level 5, and `once.md` is still in the manual, marked as internal.
+
+## Speed
+
+None has begun. `scripts/cost` counts instructions, and `go run ./benchmarks onsale` prints the two rates.
+
+- [`patches/speed-prototypes-on-the-split.patch`](patches/speed-prototypes-on-the-split.patch) has all the prototypes, carried onto 78ecd947. It builds there, and has not been run. Its switches must not ship. Credit's prototype has not been carried over.
+- The family `pipelines` caught the two bugs in the prototype's gate in only 2 of 47 and 1 of 100 seeds. So give any change to gates hundreds.
+- [Atomic bare commands](bare-commands.md) made `MSET` of random keys 2 to 10 times slower, and of contended keys about 15 times.
+
+## Features
+
+Buckets and old RDB files are done. The standby, tracking, eviction, the audit trail, the dashboard, defaults that fit a container, and the cut of the manual have not begun.
