@@ -107,8 +107,13 @@ func TestAnEmptiedNodeThatIsBeingAddedHoldsUpNobody(t *testing.T) {
 	a, n := convene(t, 3)
 	a.passes = nothing
 	a.emptyDisk(n[3])
-	n[1].edit(3, func(n *partmap.Node) { n.Voter = false })
+	joiner := &partmap.Node{ID: 3, FirstBoot: 1}
+	n[1].remove(3) // since one that only loses its vote is excused, and still counts
 	a.await("its removal", among(1, 2), func() bool { return len(n[1].view.Voters()) == 2 })
+	n[1].Loop.Do(func() {
+		must(0, n[1].Propose(&partmap.Command{Base: n[1].current.Index, Nodes: []*partmap.Node{joiner}}))
+	})
+	a.await("its join", among(1, 2), func() bool { return n[1].view.Node(3) != nil })
 	n[3].view = n[1].view
 	n[1].edit(3, func(n *partmap.Node) { n.Voter = true }) // which is logged, and not committed
 	a.run(nothing, 100*time.Millisecond)
