@@ -2,6 +2,25 @@
 
 Delete each line when it is done.
 
+## CI fails
+
+Mend these before anything else. The loads that fail are new, but they are fault tests, so they stay as they are.
+
+- **`TestSample`:** `sweeps` seed 5 gets no verdict, since the checker's search runs out of time. The planted bugs' control must also pass `sweeps` seeds 1 to 635 and `transactions` 1 to 172, which it is unlikely to: see the runs that fail under rushes, below. It was stopped before it ended.
+- **`cmd/baton`:** three cases of `TestConversations`, and `TestRecoverFailsIfAnEarlierReleaseKeepsAnotherCopyThanWasAccepted`. Their stand-in nodes were at level 3, where `recover` looked for no torn transactions. They must now answer that search.
+- **`TestANodeThatKeepsFreezingLosesItsRolesUnderOverload`:** the map is whole after 4.75 s, and status says so only after the limit of 6. Four of twelve seeds fail at e4f9a9eb too.
+- **`TestKnownIssueARollingRestartOfStarvedNodesGivesErrors`:** `P8 prompt`, with a timeout of 0 s.
+- **`baton-faults run --seed 1`** failed once, on cores that two runs shared: three `MGET`s of one long pipeline got `UNAVAILABLE` at the timeout (`P8 answered`), 3 s after a kill. Not traced.
+- The Go cases of `scripts/known-issues` have not run. Some on contention may now hold.
+- **Time.** The simulated tests and the planted bugs alone took over 14 minutes, against an aim of 18 for everything. The longest parts are the checker's searches, the planted bug `flush-passes-a-loan-of-new-keys`, which now needs 635 seeds, and two gateway tests of 6 and 8 minutes under the race detector.
+
+## What second readers found
+
+- The checker's rules for bundles are looser than they need be. `noteRun` ignores `Atomic`, so runs at level 4 are excused too. `followsWrite` excuses a read behind any write of its run, bundled or not, so a torn `MGET` there can pass. A shared run may list surplus partitions.
+- Removing level 3 deleted the only test that `Loss.Unfenced` is filled (`controller/force.go`). The TLS test no longer checks that peers' links survive `upgrade --finish`, and `recall_internal_test.go` no longer checks which requests were sent.
+- `TestASupervisorReplacesItsGatewayAndEndsWithTheLast` can fail if a gateway lives for a second.
+- No second reader yet: `TestAnEmptiedNodeThatIsBeingAddedHoldsUpNobody`, and the changes to the cases of old disks and refused writes in bc8ca8b4.
+
 ## Known bugs, which come before any speed work
 
 - **Losses that a server can fix,** in `docs/known-issues.md`, each with a case: a supervised gateway's crash during a handover or a takeover; under a pop that also publishes; under a pop late in a slow pipeline; and a client that is closed in silence to free memory. `NOSCRIPT` at a handover under a `WATCH` also remains.

@@ -14,6 +14,7 @@ import (
 
 	"example.com/baton/internal/cli/client/clienttest"
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/format"
 )
 
 // step is a request that a command must send next, and the answer that it gets.
@@ -63,7 +64,7 @@ func converse(ctx context.Context, t *testing.T, args, stdin string, script ...s
 func cluster(held, plan string) admin.Status {
 	holders, planned := strings.Split(held, ""), strings.Split(plan, "")
 	return admin.Status{
-		Healthy: true, Complete: true, Settled: held == plan, Cluster: "c1", Controller: "a", Copies: 2, MinCopies: 2,
+		Healthy: true, Complete: true, Settled: held == plan, Cluster: "c1", Controller: "a", Copies: 2, MinCopies: 2, Level: format.Latest,
 		Nodes:      []admin.Node{{Name: "a", Up: true, Drained: !strings.Contains(plan, "a")}, {Name: "b", Up: true}, {Name: "c", Up: true}},
 		Partitions: []admin.Partition{{Active: holders[0], Replicas: holders[1:], Plan: planned, Serving: true, Settled: held == plan}},
 	}

@@ -9,6 +9,7 @@ import (
 
 	"example.com/baton/internal/cli/client/clienttest"
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/format"
 )
 
 func TestRecoverForcesNoVoteWithoutAMajority(t *testing.T) {
@@ -77,7 +78,7 @@ func TestRecoverFailsIfAnEarlierReleaseKeepsAnotherCopyThanWasAccepted(t *testin
 	addr := clienttest.Listen(t, "", func(req admin.Request) (any, error) {
 		switch {
 		case req.Op == admin.OpStatus:
-			return admin.Status{Controller: "a", Partitions: []admin.Partition{{Serving: true}}}, nil
+			return admin.Status{Controller: "a", Level: format.Oldest, Partitions: []admin.Partition{{Serving: true}}}, nil
 		case req.DryRun:
 			return shown, nil
 		case req.Accepted != admin.Outcome(shown):

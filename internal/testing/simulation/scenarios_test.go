@@ -79,13 +79,13 @@ var scenarios = []scenario{
 		wait(3 * time.Second)
 		c.heal()
 		c.expect(c.settle())
+		lacksClock := func(s *server) bool { return s.node.ClockMs(s.Process().Now()) == 0 }
+		if s := c.serverOf(c.latest.Entries[0].Active.Node); lacksClock(s) {
+			c.violate("%s is the active, and has no clock", s)
+		}
+		// A replica can be whole before its next round of heartbeats sets its clock.
+		c.expect(c.await("the clocks", 100*ms, func() bool { return !slices.ContainsFunc(c.inService(), lacksClock) }))
 		for _, s := range c.inService() {
-			// A replica can be whole before its next round of heartbeats sets its clock. Until then it must be no active.
-			isSet := func() bool { return s.node.ClockMs(s.Process().Now()) != 0 }
-			if !isSet() && c.serverOf(c.latest.Entries[0].Active.Node) == s {
-				c.violate("%s is the active, and has no clock", s)
-			}
-			c.expect(c.await("its clock", 100*ms, isSet))
 			if off := c.clients.Wall().Sub(time.UnixMilli(s.node.ClockMs(s.Process().Now()))); off.Abs() > 100*ms {
 				c.violate("the clock of %s is %v behind", s, off)
 			}
