@@ -164,7 +164,7 @@ func (c *cluster) startLoad() {
 			addPipelines(&config, c.shape.pipelines)
 		}
 		for _, g := range c.relays {
-			config.Gateways, config.GatewayTimeout = append(config.Gateways, g.addr), c.shape.gateway.Timeout
+			config.Gateways, config.GatewayTimeout = append(config.Gateways, g.addr), cmp.Or(c.shape.gateway.Timeout, gateway.DefaultTimeout)
 		}
 		c.load = workload.Start(c.clients, c.record, config)
 	}
