@@ -52,3 +52,32 @@ func TestBareCommandsAndTheirBundles(t *testing.T) {
 		})
 	}
 }
+
+// Only the later of two equal DELs can share a step with the MSET behind it, so the earlier cannot stand in for it.
+func TestABundleInDoubtRepeatsAnEarlierWrite(t *testing.T) {
+	bare := func(ms int64, command string, reply any) check.Event {
+		return with(alone(1, ms, 1000, command, reply), func(e *check.Event) { e.Atomic = true })
+	}
+	unknown, unavailable := check.Error{Text: "UNKNOWN outcome"}, check.Error{Text: "UNAVAILABLE no change"}
+	const log = "{a}r <1>, b <2>, {a}r -+, {a}t <3>, b -+, b <4>"
+	for name, c := range map[string]struct {
+		del, mset any
+		sent      int64 // the MSET
+		want      []check.Rule
+	}{
+		"it ran":                   {unknown, unknown, 2400, nil},
+		"its DEL was refused":      {unavailable, unknown, 2400, []check.Rule{check.RuleRefused}},
+		"its MSET was refused":     {unknown, unavailable, 2400, []check.Rule{check.RuleRefused}},
+		"they were not a pipeline": {unknown, unknown, 3500, []check.Rule{check.RuleStreamed}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			report := checkBothWays(t, twoStreams(log,
+				bare(100, "MSET {a}r <1> b <2>", "OK"), bare(1200, "DEL {a}r b", unknown),
+				bare(2400, "MSET {a}t <5> b <6>", unavailable),
+				bare(2400, "DEL {a}r b", c.del), bare(c.sent, "MSET {a}t <3> b <4>", c.mset)))
+			if got := slices.Sorted(maps.Keys(report.Counts)); !slices.Equal(got, c.want) {
+				t.Errorf("want %q, got:\n%v", c.want, report)
+			}
+		})
+	}
+}

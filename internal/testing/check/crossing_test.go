@@ -28,7 +28,7 @@ func alone(conn int, ms, took int64, command string, reply any) check.Event {
 }
 
 // twoStreams completes a record. Each change is "key value", perhaps with a transaction's name and partitions, and they are delivered in order, long after the calls.
-// A + behind the value says that its transaction goes on.
+// A + behind the value says that its transaction goes on. The value - deletes the key.
 func twoStreams(log string, events ...check.Event) []check.Event {
 	accept := ""
 	if strings.Contains(log, " in ") {
@@ -46,6 +46,10 @@ func twoStreams(log string, events ...check.Event) []check.Event {
 		p := check.PartitionOf(check.Tag(key), 2)
 		seqs[p]++
 		batch := changes(branch1, seqs[p], "put", key, value, 0, 5)
+		if value == "-" {
+			batch = changes(branch1, seqs[p], "delete", key, nil, 0, 5)
+			batch[0].([]any)[4].([]any)[0].([]any)[3] = "none"
+		}
 		batch[0].([]any)[0] = int64(p)
 		if goesOn {
 			begun = append(begun, batch[0].([]any)[4].([]any)[0])

@@ -6,10 +6,11 @@ import "slices"
 // such writes in their places. These two rules only take orders away, so they cannot pass a wrong history.
 
 // repeats reports that op follows the same write on its connection, and that both are in doubt. If only one of them
-// took effect, it may as well be the earlier.
+// took effect, it may as well be the earlier. That is not so if op may be in a bundle which the earlier cannot be in.
 func (op *operation) repeats(previous *operation) bool {
 	free := func(o *operation) bool { return o.latest == forever && !o.guarded }
-	return free(op) && free(previous) && slices.EqualFunc(op.Commands, previous.Commands, slices.Equal)
+	standsIn := op.Run == 0 || op.Run == previous.Run
+	return standsIn && free(op) && free(previous) && slices.EqualFunc(op.Commands, previous.Commands, slices.Equal)
 }
 
 // claims finds the steps of a guide that answered writes seem to need. It works only when asked, which is seldom.
