@@ -23,11 +23,16 @@ type step struct {
 	answer  any // a result, an error, or a func() any that gives one
 }
 
+// reachable is a status whose nodes are all at the scripted node's address.
+type reachable admin.Status
+
 // converse runs a command against a node that follows a script, which must be used up.
 func converse(ctx context.Context, t *testing.T, args, stdin string, script ...step) (string, error) {
 	t.Helper()
 	var mu sync.Mutex
-	addr := clienttest.Listen(t, "", func(req admin.Request) (any, error) {
+	var addr string
+	mu.Lock()
+	addr = clienttest.Listen(t, "", func(req admin.Request) (any, error) {
 		if req.Op == admin.OpNode && req.Node != "" {
 			return nil, errors.New("ERR no other node answers")
 		}
@@ -48,9 +53,16 @@ func converse(ctx context.Context, t *testing.T, args, stdin string, script ...s
 			return nil, a
 		case func() any:
 			return a(), nil
+		case reachable:
+			a.Nodes = slices.Clone(a.Nodes)
+			for i := range a.Nodes {
+				a.Nodes[i].Addr = addr
+			}
+			return admin.Status(a), nil
 		}
 		return answer, nil
 	})
+	mu.Unlock()
 	out, err := execute(ctx, args+" --addr "+addr, stdin)
 	mu.Lock()
 	defer mu.Unlock()
@@ -79,6 +91,7 @@ var (
 func TestConversations(t *testing.T) {
 	withoutA, deadA, waiting := cluster("bc", "bc"), cluster("b", "ab"), cluster("b", "ab")
 	withoutA.Nodes, deadA.Nodes[0].Up, waiting.Partitions[0].Serving = withoutA.Nodes[1:], false, false
+	looksForTears := step{"status", reachable(waiting)}
 	worse := []admin.Loss{{Source: "c", Seq: 7, Missing: []string{"a", "b"}}}
 	for _, c := range []struct {
 		name, args, stdin, want string // want is in the output or the error
@@ -107,12 +120,13 @@ func TestConversations(t *testing.T) {
 			{"status", deadA}, {"remove a", errTryAgain}, {"remove a", fmt.Errorf("ERR %w", admin.NoSuchNode("a"))}, {"status", withoutA},
 		}},
 		{name: "remove's dry run", args: "remove a --dry-run", want: "would remove a", script: []step{{"status", cluster("ab", "ab")}, {"drain a?", offA}}},
-		{name: "recover takes silence for no", args: "recover", want: "not confirmed", fails: true, script: []step{{"status", waiting}, {"recover?", loss}, {"status", waiting}}},
+		{name: "recover takes silence for no", args: "recover", want: "not confirmed", fails: true, script: []step{{"status", waiting}, {"recover?", loss}, {"status", waiting}, looksForTears}},
 		{name: "recover", args: "recover", stdin: "yes\n", want: "recovered 1 partition", script: []step{
-			{"status", waiting}, {"recover?", loss}, {"status", waiting}, {"recover?", loss}, {"status", waiting}, {"recover", loss}, {"status", waiting}, {"status", deadA},
+			{"status", waiting}, {"recover?", loss}, {"status", waiting}, looksForTears, {"recover?", loss}, {"status", waiting}, looksForTears,
+			{"recover", loss}, {"status", waiting}, {"status", deadA},
 		}},
 		{name: "recover asks again if the loss has grown", args: "recover", stdin: "yes\nno\n", want: "a,b", fails: true, script: []step{
-			{"status", waiting}, {"recover?", loss}, {"status", waiting}, {"recover?", worse}, {"status", waiting},
+			{"status", waiting}, {"recover?", loss}, {"status", waiting}, looksForTears, {"recover?", worse}, {"status", waiting}, looksForTears,
 		}},
 		{name: "init", args: "init --nodes 3", want: "created cluster c1 on 3 nodes", script: []step{
 			{"node", admin.Node{}}, {"init", nil}, {"status", errors.New("ERR no map yet")}, {"status", withoutA}, {"status", cluster("ab", "ab")},

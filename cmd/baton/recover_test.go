@@ -75,10 +75,11 @@ func TestRecoverWaitsForANodeThatOnlyTheClusterReaches(t *testing.T) {
 
 func TestRecoverFailsIfAnEarlierReleaseKeepsAnotherCopyThanWasAccepted(t *testing.T) {
 	shown := []admin.Loss{{Source: "a", Seq: 1000}}
+	holder := clienttest.Listen(t, "", func(admin.Request) (any, error) { return admin.Node{Name: "a"}, nil })
 	addr := clienttest.Listen(t, "", func(req admin.Request) (any, error) {
 		switch {
 		case req.Op == admin.OpStatus:
-			return admin.Status{Controller: "a", Level: format.Oldest, Partitions: []admin.Partition{{Serving: true}}}, nil
+			return admin.Status{Controller: "a", Level: format.Oldest, Nodes: []admin.Node{{Name: "a", Addr: holder, Up: true}}, Partitions: []admin.Partition{{Serving: true}}}, nil
 		case req.DryRun:
 			return shown, nil
 		case req.Accepted != admin.Outcome(shown):

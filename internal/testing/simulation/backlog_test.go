@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/admin"
-	"example.com/baton/internal/testing/known"
 )
 
 // contend has each caller send one transaction on the same keys of two partitions. It returns how many got an error.
@@ -55,7 +54,7 @@ func TestContendingTransactionsOutlastAShortRestart(t *testing.T) {
 	})
 }
 
-func TestKnownIssueALargeBacklogOfContendingTransactionsTimesOut(t *testing.T) {
+func TestALargeBacklogOfContendingTransactionsIsServed(t *testing.T) {
 	play(t, admin.Init{Nodes: 3, Partitions: 2, Copies: 3, MinCopies: 2}, func(c *cluster) {
 		c.shape.gateway.Crossings = true
 		c.addGateway("g")
@@ -67,8 +66,9 @@ func TestKnownIssueALargeBacklogOfContendingTransactionsTimesOut(t *testing.T) {
 		for i := range callers {
 			callers[i] = c.callAddr(c.relays[0].addr)
 		}
-		failed := contend(callers, func() {})
-		known.Issue(t, failed > 0, "%d of %d failed with no fault", failed, len(callers))
+		if failed := contend(callers, func() {}); failed > 0 {
+			c.violate("%d of %d failed with no fault", failed, len(callers))
+		}
 		c.expect(c.pass(10 * time.Second))
 		callers[0].send("DEL a", "DEL b").expect(":", ":")
 	})

@@ -11,7 +11,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/storage/history"
 )
 
 // Handler answers a request. An error's text is the whole reply, such as "ERR no such node".
@@ -55,6 +58,9 @@ func Serve(conn io.ReadWriteCloser, password string, handle Handler) {
 			reply = "-NOAUTH Authentication required."
 		case name == "CLUSTER":
 			reply = "-ERR this node does not say which cluster it is in"
+		case name == "BATON" && len(args) > 3 && args[3] == "TIES": // its logs have no transactions
+			body, _ := cbor.Marshal(history.Ties{Next: 1})
+			reply = fmt.Sprintf("$%d\r\n%s", len(body), body)
 		case name == "BATON":
 			body, err := answer(last, handle)
 			if errors.Is(err, io.EOF) {
