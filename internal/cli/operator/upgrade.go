@@ -69,6 +69,7 @@ func (o *Operator) upgradable(ctx context.Context) (*admin.Status, error) {
 	if err != nil {
 		return nil, err
 	}
+	status.Upgrade = status.PlanUpgrade() // the node that answered may be of a release that knows no later level
 	return status, status.CheckLevel()
 }
 
