@@ -15,4 +15,4 @@ Keeping all the replies, as Valkey does, would let one client take any amount of
 **Tests.** `TestAClientThatIsStuckInSendingGetsEveryReply`, `TestAPipelineThatOutgrowsTheBudgetGetsEveryReply`, `TestAPipelineMayTakeMinutesToArrive`.
 
 **Cost.** A client that does read, but stalls for a second with 128 MiB waiting, gets errors where it would have been slowed.
-A connection is still closed if its unread *replies* take memory that others need, since they cannot be taken back.
+Unread *replies* that take memory which others need [are dropped](shed-client-sent-its-writes-again.md).

@@ -2,11 +2,8 @@ package gateway_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
-	"time"
 
-	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/testing/known"
 )
 
@@ -27,16 +24,4 @@ func TestKnownIssueACrashLosesAPopThatPublishes(t *testing.T) {
 
 func TestKnownIssueACrashLosesAPopLateInASlowPipeline(t *testing.T) {
 	popsWithoutATrail(t, append(slices.Repeat([]string{"INCR {q}n", "WAIT 0 0"}, 30), "LPOP q")...)
-}
-
-func TestKnownIssueAClientIsShedWithAWriteUnanswered(t *testing.T) {
-	w := newWorld(t, gateway.Config{BufferBytes: 16 << 20})
-	c, greedy := w.dial().says("SET a "+strings.Repeat("v", 1<<20), "+OK"), w.dial()
-	for range 100 {
-		greedy.says("GET small", "_") // so that its replies are expected to be small
-	}
-	greedy.send(append([]string{"INCR n"}, slices.Repeat([]string{"GET a"}, 60)...)...)
-	w.pass(20 * time.Second)
-	count := c.send("GET n").next().String()
-	known.Issue(t, w.Stats().Shed > 0 && count == `$"1"`, "%d were closed, and the count is %s", w.Stats().Shed, count)
 }

@@ -62,10 +62,10 @@ type client struct {
 	busy, compiled bool
 	compileErr     error
 
-	corkedAt     host.Instant
-	charged      int64
-	chargedApart bool
-	upload       upload
+	corkedAt  host.Instant
+	charged   int64
+	chargedAs holding
+	upload    upload
 
 	move     move
 	trailing trailing
@@ -295,7 +295,7 @@ func (c *client) finish() {
 		c.endRun() // it may not read until its other connection has had a reply
 	}
 	if c.spared {
-		c.withdrawTheRest()
+		c.dropReplies()
 	}
 	if c.spared && c.head == nil && c.out.Unsent() == 0 {
 		c.spared, c.out.Buf = false, nil
@@ -373,6 +373,7 @@ func (c *client) write(now host.Instant) error {
 	n, err := c.out.Flush(c.Socket, now)
 	if c.corkedAt, c.batchEnded, c.outputDue = 0, false, host.Never; n > 0 {
 		c.worker.tally.Sent(n)
+		c.noteSent(n)
 		c.WroteAt = now
 	}
 	if c.writeBytes > 0 {
@@ -403,18 +404,16 @@ func (c *client) deadline() host.Instant {
 // charge tells the budget what the client holds, in steps of smallBytes.
 func (c *client) charge(bytes int) {
 	charged := int64(bytes &^ (smallBytes - 1))
-	if apart := charged > 0 && c.countsApart(); charged != c.charged || apart != c.chargedApart {
-		if c.charged, c.chargedApart = charged, apart; apart {
-			c.worker.Hall.budget.spare(c, charged)
-			return
-		}
-		switch greediest := c.worker.Hall.budget.charge(c, charged); {
-		case greediest == nil:
-		case greediest.worker == c.worker:
-			greediest.shed()
-		default:
-			greediest.worker.Do(greediest.shed)
-		}
+	if charged == c.charged && (charged == 0 || c.holding() == c.chargedAs) {
+		return
+	}
+	c.charged, c.chargedAs = charged, c.holding()
+	switch greediest := c.worker.Hall.budget.charge(c, c.chargedAs, charged); {
+	case greediest == nil:
+	case greediest.worker == c.worker:
+		greediest.shed()
+	default:
+		greediest.worker.Do(greediest.shed)
 	}
 }
 

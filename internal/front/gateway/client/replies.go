@@ -53,6 +53,7 @@ type replies struct {
 	// failed says that a command has met an outage, or an EXEC has failed, since the last MULTI or DISCARD.
 	failed bool
 	debt
+	longReplies
 }
 
 func (c *client) hasRoom() bool {
@@ -62,6 +63,9 @@ func (c *client) hasRoom() bool {
 	}
 	if c.Cutoff.On() {
 		return true
+	}
+	if held >= smallBytes && c.worker.Hall.budget.isScarce() {
+		return false
 	}
 	return c.blocker == nil && !c.busy && !c.spared && !c.awaitsBriefReply() && c.pending < maxPending && held+c.pending*c.replyBytes < maxHeldBytes
 }
@@ -83,8 +87,8 @@ func (c *client) Await(r *queue.Request) {
 	}
 	if c.pending++; r.Verb != once.Write {
 		c.reads++
-	} else if c.waited && r.Writes() {
-		c.doubts, c.waited = false, false
+	} else if r.Writes() {
+		c.hasWritten, c.doubts, c.waited = true, c.doubts && !c.waited, false
 	}
 	c.list(r)
 }
@@ -164,6 +168,12 @@ func (c *client) Answer(r *queue.Request, reply []byte) {
 	if r == c.head && r.Next == nil && c.isLoneOutage(r.Spec, reply, 0) {
 		reply = append([]byte("-"+command.LoneOutage), reply[1:]...)
 	}
+	if r.MayPop && !record.MayHoldElement(reply) {
+		r.MayPop, c.pops = false, c.pops-1
+	}
+	if len(reply) >= longReplyBytes {
+		reply = c.admitLong(r, reply)
+	}
 	c.logAnswer(r, reply)
 	w := c.worker
 	took := w.Now.Sub(r.Due) + c.Timeout()
@@ -177,9 +187,6 @@ func (c *client) Answer(r *queue.Request, reply []byte) {
 		c.reads--
 	} else if c.hot.write == r {
 		c.hot.write = nil
-	}
-	if r.MayPop && !record.MayHoldElement(reply) {
-		r.MayPop, c.pops = false, c.pops-1
 	}
 	if r.Watches != nil {
 		r.SettleWatches()
@@ -199,7 +206,9 @@ func (c *client) Answer(r *queue.Request, reply []byte) {
 	if r.Buf = r.Buf[:0]; r != c.head {
 		r.Buf, c.heldBytes = host.AppendLong(r.Buf, reply), c.heldBytes+len(reply)
 	} else {
-		c.borrowOutbox(len(reply))
+		if c.borrowOutbox(len(reply)); r.LongBytes > 0 {
+			c.listLong(r)
+		}
 		c.out.Buf = host.AppendLong(c.out.Buf, reply)
 		c.outputDue, c.turnAt = min(c.outputDue, max(r.Due, c.turnAt.Add(w.Config.Timeout))), w.Now
 		c.release()
@@ -231,7 +240,9 @@ func (c *client) isLoneOutage(spec *command.Spec, reply []byte, ownBytes int) bo
 // release moves the replies whose turn has come to the output.
 func (c *client) release() {
 	for r := c.head; r != nil && r.Done; r = c.head {
-		r.Next.WarmNext()
+		if r.Next.WarmNext(); r.LongBytes > 0 {
+			c.listLong(r)
+		}
 		c.out.Buf, c.heldBytes = host.AppendLong(c.out.Buf, r.Buf), c.heldBytes-admit.RequestBytes-len(r.Buf)
 		c.head, c.batchEnded = r.Next, c.batchEnded || r.EndsBatch
 		c.owe(r)

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"time"
 
 	"example.com/baton/internal/front/command"
@@ -53,7 +52,7 @@ func (c *client) shed() {
 	}
 	switch {
 	case c.Closed():
-	case c.mustStay():
+	case c.mustStay(), c.mayResendWrites():
 		c.spare()
 	default:
 		c.worker.Counts.Shed.Add(1)
@@ -62,16 +61,19 @@ func (c *client) shed() {
 	}
 }
 
-// spare cuts the connection short behind the last element, if it is not for the elements that it holds so much.
+// mayResendWrites reports whether closing the connection could make writes run twice, and is not the only way to free its
+// memory. It is that for an unfinished request or transaction.
+func (c *client) mayResendWrites() bool {
+	return c.hasWritten && !c.gone && c.Socket.InputBytes()+c.multi.bytes() <= c.memory()/2
+}
+
 func (c *client) spare() {
-	c.spared = true
-	c.withdrawTheRest()
-	if c.head == nil && !c.busy && c.out.Unsent() > 2*c.elementBytes {
-		c.out.Buf, c.out.Sent = bytes.Clone(c.out.Buf[c.out.Sent:][:c.elementBytes]), 0
-		c.stopReading()
-	} else if c.Socket.InputBytes() > c.memory()/2 {
+	c.worker.lent.end()
+	c.spared, c.charged = true, -1 // the budget may have forgotten it
+	if c.dropReplies(); c.mustStay() && c.Socket.InputBytes() > c.memory()/2 && !c.Cutoff.On() {
 		c.stopReading()
 	}
+	c.charge(c.memory())
 	c.Touch()
 }
 
@@ -91,10 +93,15 @@ func (c *client) withdrawTheRest() {
 	}
 }
 
-// countsApart reports whether the client has been spared, or holds only what would make it so. Others must not be
-// closed to make room for that.
-func (c *client) countsApart() bool {
-	return c.spared || 2*c.elementBytes > c.out.Unsent() && c.out.Blocked && c.caughtUp()
+// holding says what the client's memory counts as. Others must not be shed to make room for elements.
+func (c *client) holding() holding {
+	switch {
+	case c.spared && c.pops+c.elementBytes > 0, 2*c.elementBytes > c.out.Unsent() && c.out.Blocked && c.caughtUp():
+		return elements
+	case c.spared && c.mayResendWrites():
+		return remnants
+	}
+	return sheddable
 }
 
 // lacksRoomFor reports whether a command must wait for spared clients to read their replies.
@@ -121,7 +128,7 @@ func (c *client) keepBrief(r *queue.Request) {
 func (c *client) awaitsBriefReply() bool { return c.brief && c.pops+c.elementBytes > 0 }
 
 func (w *Worker) isShortFor(spec *command.Spec) bool {
-	spared := w.Hall.budget.sparedBytes.Load()
+	spared := w.Hall.budget.held(elements)
 	runsOthers := spec.Write && spec.Scope == command.Script || spec.Name == "exec"
 	return spared >= w.Hall.budget.limit && runsOthers || spared >= w.Hall.budget.limit/2 && spec.HandsOver
 }

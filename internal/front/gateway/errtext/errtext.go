@@ -6,6 +6,7 @@ const (
 	Unknown     = "UNKNOWN The write was sent, and may or may not have been saved"
 	IDLost      = "UNKNOWN The cluster has been restored or recovered, so the command may or may not have run"
 	InPart      = "UNKNOWN The write may have been saved in only some of its slots"
+	Dropped     = "UNKNOWN The command ran, but its reply was dropped, since too many are waiting for their clients"
 	Unreadable  = "UNKNOWN The node's reply makes no sense, so the command may or may not have run"
 	Unavailable = "UNAVAILABLE The partition did not answer in time, and the command changed nothing"
 	Overloaded  = "UNAVAILABLE Overloaded, so the command changed nothing"

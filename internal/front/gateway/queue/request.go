@@ -55,6 +55,8 @@ type Request struct {
 	Kind   admit.Kind
 	// Refusals is how many more commands have been refused for an overload, right behind one that is done.
 	Refusals int32
+	// LongBytes is the size of the reply at the start of Buf, if that may be dropped (client/dropping.go).
+	LongBytes int32
 
 	Spec   *command.Spec // of the command that it answers
 	Client Client        // nil if no one waits for it

@@ -1,0 +1,21 @@
+# A client that was closed to free memory sent its writes again
+
+**Found by** a tester of the fix for [huge pipelines](huge-pipeline-ran-four-times.md) (a model).
+
+**How it showed.** A pipeline had an `INCR` and sixty reads of 1 MiB, at a gateway with 16 MiB for its clients. The `INCR` ran and the connection was closed with no error, which makes stock clients send all of it again.
+
+**Cause.** The budget closed whoever held the most, unless it was owed a popped element. Even that client was cut off behind its last element.
+
+**Fix** (`client/dropping.go`). A connection that has ever written stays open. Errors take the place of its replies of over 1 KiB: `UNAVAILABLE` for a read, and `UNKNOWN` for a write. A trail gets the same errors, so that a successor makes the same bytes.
+
+A reply that has begun to leave cannot be taken back. Those still count against the limit, and while they keep it passed, long replies are refused as they arrive. Others keep a quarter of the limit.
+
+**Designs that were not built.**
+
+- Sparing such a client, as one with elements is, lets any user who may write stop all pops for a minute, and doubles the memory.
+- A cap on each client's replies fails slow readers of large pipelines when memory is not short.
+- Asking whether the *current* pipeline has written needs its start, which a server cannot see.
+
+**Tests.** `TestAClientThatHasWrittenLosesLongRepliesAndNotItsConnection` got `EOF` before the fix. The rest of `dropping_test.go` covers elements, half-sent replies and trails.
+
+**What is left.** A client whose memory is mostly an unfinished request or transaction is still closed when it holds the most, as Valkey closes one that passes its limit on input. That is a stated limit.
