@@ -25,7 +25,8 @@ var layers = []string{
 	"control/placement front/command cluster/peer storage/history storage/journal storage/scrub",
 	"control/consensus control/finder front/conn front/multi front/news front/pubsub",
 	"replica/ledger replica/log",
-	"replica/files",
+	"replica/files replica/names",
+	"replica/tables",
 	"control/controller replica/partition",
 	"front/gateway/errtext front/gateway/moving front/gateway/span",
 	"front/gateway/base",
@@ -49,7 +50,7 @@ var stateMachines = []string{
 	"front/gateway/admit", "front/gateway/base", "front/gateway/client", "front/gateway/forwarder", "front/gateway/link", "front/gateway/queue",
 	"front/gateway/report", "front/gateway/spread", "front/gateway/topics",
 	"front/gateway", "front/hub", "front/multi", "front/pubsub", "platform/diskguard", "platform/loop", "cluster/peer", "platform/scheduler",
-	"front/across", "replica/files", "replica/ledger", "replica/log", "replica/partition", "replica/replication",
+	"front/across", "replica/files", "replica/ledger", "replica/log", "replica/names", "replica/partition", "replica/tables", "replica/replication",
 	"storage/blockfile", "storage/clockfile", "storage/frame", "storage/history", "storage/journal", "replica/keeper", "storage/record", "storage/scrub", "storage/spare",
 }
 

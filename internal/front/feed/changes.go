@@ -9,6 +9,7 @@ import (
 
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
+	"example.com/baton/internal/replica/names"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
@@ -56,7 +57,7 @@ func (s *Streams) changesInfo([][]byte) bool {
 	s.number("partitions", uint64(m.Partitions))
 	s.text("cluster", m.Cluster.String())
 	s.number("members", membersPartition(m))
-	s.number("token", partition.TokenAt(s.x.Request.NowMs))
+	s.number("token", names.TokenAt(s.x.Request.NowMs))
 	return true
 }
 
@@ -255,21 +256,21 @@ func (s *Streams) gated(p uint64, w *exec.Words, do func(*partition.Copy) (parti
 }
 
 func consumerError(err error) string {
-	if spared, ok := errors.AsType[partition.SparedError](err); ok {
+	if spared, ok := errors.AsType[names.SparedError](err); ok {
 		return "SPARED " + spared.Member
 	}
 	switch {
-	case errors.As(err, new(partition.EndedError)):
+	case errors.As(err, new(names.EndedError)):
 		return err.Error()
-	case errors.Is(err, partition.ErrDeposed):
+	case errors.Is(err, names.ErrDeposed):
 		return "DEPOSED " + err.Error()
-	case errors.Is(err, partition.ErrNoSuchPosition):
+	case errors.Is(err, names.ErrNoSuchPosition):
 		return "NOPOSITION " + err.Error()
-	case errors.Is(err, partition.ErrMismatch):
+	case errors.Is(err, names.ErrMismatch):
 		return "MISMATCH " + err.Error()
-	case errors.Is(err, partition.ErrNameForgotten):
+	case errors.Is(err, names.ErrNameForgotten):
 		return "FORGOTTEN " + err.Error()
-	case errors.Is(err, partition.ErrUnsure):
+	case errors.Is(err, names.ErrUnsure):
 		return "UNSURE " + err.Error() + ": say which it is, or run baton forget --lost once the lost names are back"
 	}
 	return "ERR " + err.Error()

@@ -5,18 +5,19 @@ import (
 
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
+	"example.com/baton/internal/replica/names"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
 
 // starts has the words that may follow NOW.
-var starts = map[string]partition.FirstStart{
-	"ask": partition.StartIfSure, "new": partition.StartAsNew, "lost": partition.StartAsLost, "used": partition.StartAsUsed,
+var starts = map[string]names.FirstStart{
+	"ask": names.StartIfSure, "new": names.StartAsNew, "lost": names.StartAsLost, "used": names.StartAsUsed,
 }
 
 func (s *Streams) changesBind(args [][]byte) bool {
 	w := &exec.Words{Rest: args[1:]}
-	p, b := w.Number(), partition.Binding{Name: s.consumerName(w)}
+	p, b := w.Number(), names.Binding{Name: s.consumerName(w)}
 	var prefixes [][]byte
 	var resync, withGeneration bool
 	for w.More() {
@@ -24,8 +25,8 @@ func (s *Streams) changesBind(args [][]byte) bool {
 		case word == "resync":
 			resync = true
 		case word == "now":
-			b.Start = partition.StartOrRefuse
-		case starts[word] != partition.NoStart && b.Start == partition.StartOrRefuse:
+			b.Start = names.StartOrRefuse
+		case starts[word] != names.NoStart && b.Start == names.StartOrRefuse:
 			b.Start = starts[word]
 		case word == "prefix":
 			prefixes = readPrefix(w, prefixes)
@@ -41,7 +42,7 @@ func (s *Streams) changesBind(args [][]byte) bool {
 	}
 	s.checkFilter(w, prefixes)
 	b.Filter = record.NewFilter(prefixes, resync)
-	var bound partition.Bound
+	var bound names.Bound
 	return s.gated(p, w, func(c *partition.Copy) (g partition.Gate, v partition.Verdict, err error) {
 		bound, g, v, err = c.BindConsumer(b, &s.x.Request)
 		return g, v, err
@@ -51,7 +52,7 @@ func (s *Streams) changesBind(args [][]byte) bool {
 			s.x.Out.Map(2)
 			s.number("generation", bound.Generation)
 			s.text("past", string(bound.Past))
-		case b.Start == partition.StartIfSure:
+		case b.Start == names.StartIfSure:
 			s.x.Out.BulkString(string(bound.Past))
 		default:
 			s.x.Out.OK()
@@ -61,7 +62,7 @@ func (s *Streams) changesBind(args [][]byte) bool {
 
 func (s *Streams) changesClaim(args [][]byte) bool {
 	w := &exec.Words{Rest: args[1:]}
-	p, q := w.Number(), partition.ClaimRequest{Name: s.consumerName(w)}
+	p, q := w.Number(), names.ClaimRequest{Name: s.consumerName(w)}
 	for w.More() {
 		switch word := w.Next(); {
 		case command.Is(word, "generation"):
@@ -74,7 +75,7 @@ func (s *Streams) changesClaim(args [][]byte) bool {
 			w.Fail(command.ErrTextSyntax)
 		}
 	}
-	var claim partition.Claim
+	var claim names.Claim
 	return s.gated(p, w, func(c *partition.Copy) (g partition.Gate, v partition.Verdict, err error) {
 		claim, g, v, err = c.ClaimConsumer(q, &s.x.Request)
 		return g, v, err
@@ -112,7 +113,7 @@ func (s *Streams) changesCommit(args [][]byte) bool {
 func (s *Streams) changesPosition(args [][]byte) bool {
 	w := &exec.Words{Rest: args[1:]}
 	p, name := w.Number(), s.consumerName(w)
-	var found partition.Claim
+	var found names.Claim
 	return s.gated(p, w, func(c *partition.Copy) (g partition.Gate, v partition.Verdict, err error) {
 		found, g, v, err = c.ReadConsumer(name, &s.x.Request)
 		return g, v, err

@@ -3,6 +3,7 @@ package partition
 import (
 	"cmp"
 
+	"example.com/baton/internal/replica/names"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -10,12 +11,12 @@ import (
 // since any process may add to an archive. In partition 0, its generation is a token of the time of its newest mark.
 func (c *Copy) HoldForArchive(at record.Consumer, markMs int64, r *Request) (Gate, Verdict, error) {
 	return c.updateConsumer(at.Name, r, func(consumer *record.Consumer) error {
-		if err := c.create(consumer, true, r); err != nil {
+		if err := c.rules(r).Create(consumer, true); err != nil {
 			return err
 		}
 		consumer.Branch, consumer.Seq, consumer.Generation = cmp.Or(at.Branch, c.lead.branch.ID), min(at.Seq, c.log.SavedPoint().Seq), 0
 		if c.id == 0 {
-			consumer.Generation = TokenAt(markMs)
+			consumer.Generation = names.TokenAt(markMs)
 		}
 		return nil
 	})
@@ -29,7 +30,7 @@ func (c *Copy) holdForArchives(t *Tick) {
 	}
 	r := &Request{Now: t.Now, NowMs: t.NowMs}
 	for _, name := range t.Map.Archives {
-		if hold := c.consumers.current(name); !exists(&hold) && c.create(&hold, true, r) == nil {
+		if hold := c.tables.Names.Current(name); !names.Exists(&hold) && c.rules(r).Create(&hold, true) == nil {
 			hold.Branch, hold.Generation = c.lead.branch.ID, 0
 			c.writeConsumer(hold, r)
 		}
@@ -45,5 +46,5 @@ func (t *ArchiveTimes) AgeSeconds(nowMs int64) float64 {
 }
 
 func archiveTimes(consumer *record.Consumer) *ArchiveTimes {
-	return &ArchiveTimes{int64(consumer.Owner / TokenAt(1)), int64(consumer.Generation / TokenAt(1))}
+	return &ArchiveTimes{int64(consumer.Owner / names.TokenAt(1)), int64(consumer.Generation / names.TokenAt(1))}
 }

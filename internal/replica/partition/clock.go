@@ -139,7 +139,7 @@ func (c *Copy) takeOver(t *Tick) {
 		c.clock = clock{lagMs: nodeMs - c.log.TimeMs, since: now}
 	}
 	// The predecessor may have told another partition's time, which no log has. That was not past the nodes' clocks.
-	if timeMs := c.timeMs(nodeMs, now); c.tiedMs != 0 && timeMs-c.tiedMs < mostToldMs {
+	if timeMs := c.timeMs(nodeMs, now); c.tables.TiedMs != 0 && timeMs-c.tables.TiedMs < mostToldMs {
 		c.hearTold(nodeMs*1000, timeMs)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/replica/names"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
@@ -20,21 +21,21 @@ func (n *node) saved(g partition.Gate, v partition.Verdict, err error) {
 	want(k, "the outcome", g.Poll(new(bell), k.now).Outcome, partition.Go)
 }
 
-func (n *node) claim() partition.Claim {
+func (n *node) claim() names.Claim {
 	n.cluster.Helper()
-	claim, g, v, err := n.ClaimConsumer(partition.ClaimRequest{Name: "n"}, n.request(new(bell)))
+	claim, g, v, err := n.ClaimConsumer(names.ClaimRequest{Name: "n"}, n.request(new(bell)))
 	n.saved(g, v, err)
 	return claim
 }
 
-func (n *node) bind(filter record.Filter, start partition.FirstStart) partition.Past {
+func (n *node) bind(filter record.Filter, start names.FirstStart) names.Past {
 	n.cluster.Helper()
-	bound, g, v, err := n.BindConsumer(partition.Binding{Name: "n", Filter: filter, Start: start}, n.request(new(bell)))
+	bound, g, v, err := n.BindConsumer(names.Binding{Name: "n", Filter: filter, Start: start}, n.request(new(bell)))
 	n.saved(g, v, err)
 	return bound.Past
 }
 
-func (n *node) commit(claim partition.Claim, at partition.StreamRequest, initial bool) {
+func (n *node) commit(claim names.Claim, at partition.StreamRequest, initial bool) {
 	n.cluster.Helper()
 	n.saved(n.CommitConsumer(record.Consumer{Name: "n", Owner: claim.Owner, Branch: at.Branch, Seq: at.Seq}, initial, n.request(new(bell))))
 }
@@ -56,7 +57,7 @@ func TestResetOutlivesTheOwnerAndTheActive(t *testing.T) {
 	k.settle(a, b, c)
 	want(t, "the rollback", a.open(old).Rollback, partition.Trimmed)
 	_, _, err := a.CommitConsumer(record.Consumer{Name: "n", Owner: claim.Owner, Branch: old.Branch, Seq: old.Seq}, false, a.request(new(bell)))
-	want(t, "a commit from before the rollback is refused", errors.Is(err, partition.ErrNoSuchPosition), true)
+	want(t, "a commit from before the rollback is refused", errors.Is(err, names.ErrNoSuchPosition), true)
 
 	k.epoch(partmap.Settle, set(b, a, c)) // b still has the changes after the old position
 	k.settle(a, b, c)
@@ -123,7 +124,7 @@ func TestNameKeepsItsFirstFilter(t *testing.T) {
 	k, a, b, c, _ := start(t, 3)
 	seats := record.NewFilter([][]byte{[]byte("seat:")}, false)
 	first := a.open(partition.StreamRequest{Name: "n", Owner: a.claim().Owner, Filter: seats})
-	a.bind(seats, partition.NoStart)
+	a.bind(seats, names.NoStart)
 	want(t, "the end of the owner's stream", first.stream.Check(), "")
 
 	a.trim()
@@ -131,12 +132,12 @@ func TestNameKeepsItsFirstFilter(t *testing.T) {
 	q := partition.StreamRequest{Name: "n", Owner: a.claim().Owner}
 	for _, q.Filter = range []record.Filter{record.NewFilter(nil, false), {Prefixes: seats.Prefixes, Resync: true}} {
 		_, _, _, err := a.OpenStream(&q, first.ready, a.request(new(bell)))
-		want(t, "a stream is refused", errors.Is(err, partition.ErrMismatch), true)
-		_, _, _, err = a.BindConsumer(partition.Binding{Name: "n", Filter: q.Filter}, a.request(new(bell)))
-		want(t, "a binding is refused", errors.Is(err, partition.ErrMismatch), true)
+		want(t, "a stream is refused", errors.Is(err, names.ErrMismatch), true)
+		_, _, _, err = a.BindConsumer(names.Binding{Name: "n", Filter: q.Filter}, a.request(new(bell)))
+		want(t, "a binding is refused", errors.Is(err, names.ErrMismatch), true)
 	}
 	a.saved(a.ForgetConsumer("n", a.request(new(bell))))
-	a.bind(q.Filter, partition.NoStart)
+	a.bind(q.Filter, names.NoStart)
 }
 
 func TestALossDeposesTheOwner(t *testing.T) {
@@ -149,9 +150,9 @@ func TestALossDeposesTheOwner(t *testing.T) {
 	k.settle(a, b, c)
 	at.Name, at.Owner = "n", claim.Owner
 	_, _, _, err := a.OpenStream(&at, first.ready, a.request(new(bell)))
-	want(t, "its stream", err, partition.ErrDeposed)
+	want(t, "its stream", err, names.ErrDeposed)
 	_, _, err = a.CommitConsumer(record.Consumer{Name: "n", Owner: claim.Owner, Branch: at.Branch, Seq: at.Seq}, false, a.request(new(bell)))
-	want(t, "its commit", err, partition.ErrDeposed)
+	want(t, "its commit", err, names.ErrDeposed)
 	a.commit(a.claim(), a.now(), false)
 }
 
@@ -159,7 +160,7 @@ func TestBindingWithNowFixesOnlyTheFirstStart(t *testing.T) {
 	k, a, b, c, _ := start(t, 3)
 	for range 2 {
 		k.save(a, b, c)
-		a.bind(record.Filter{}, partition.StartOrRefuse)
+		a.bind(record.Filter{}, names.StartOrRefuse)
 	}
 	claim := a.claim()
 	want(t, "the start", claim.Seq, 1)

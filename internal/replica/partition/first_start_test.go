@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/replica/names"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -19,11 +19,11 @@ func (k *cluster) loseBetweenChanges(a, b, c *node) {
 }
 
 // wantStart starts a name that the partition does not know.
-func (n *node) wantStart(name string, how partition.FirstStart, seq record.Seq) {
+func (n *node) wantStart(name string, how names.FirstStart, seq record.Seq) {
 	n.cluster.Helper()
-	_, g, v, err := n.BindConsumer(partition.Binding{Name: name, Start: how}, n.request(new(bell)))
+	_, g, v, err := n.BindConsumer(names.Binding{Name: name, Start: how}, n.request(new(bell)))
 	n.saved(g, v, err)
-	claim, g, v, err := n.ClaimConsumer(partition.ClaimRequest{Name: name}, n.request(new(bell)))
+	claim, g, v, err := n.ClaimConsumer(names.ClaimRequest{Name: name}, n.request(new(bell)))
 	n.saved(g, v, err)
 	want(n.cluster, "the start of "+name, claim.Seq, seq)
 	want(n.cluster, "it has a position, and is rewound", claim.Branch != 0 && claim.Rewound, true)
@@ -31,8 +31,8 @@ func (n *node) wantStart(name string, how partition.FirstStart, seq record.Seq) 
 
 func (n *node) wantUnsure() {
 	n.cluster.Helper()
-	_, _, _, err := n.BindConsumer(partition.Binding{Name: "unknown", Start: partition.StartOrRefuse}, n.request(new(bell)))
-	want(n.cluster, "the refusal", err, partition.ErrUnsure)
+	_, _, _, err := n.BindConsumer(names.Binding{Name: "unknown", Start: names.StartOrRefuse}, n.request(new(bell)))
+	want(n.cluster, "the refusal", err, names.ErrUnsure)
 }
 
 func TestANameThatALossMayHaveTakenMustSayWhichItIs(t *testing.T) {
@@ -40,23 +40,23 @@ func TestANameThatALossMayHaveTakenMustSayWhichItIs(t *testing.T) {
 	k.loseBetweenChanges(a, b, c)
 	for _, when := range []string{"at once", "later"} {
 		a.wantUnsure()
-		a.wantStart("lost "+when, partition.StartAsLost, 1)
-		a.wantStart("new "+when, partition.StartAsNew, 2)
-		a.wantStart("used "+when, partition.StartAsUsed, 0)
+		a.wantStart("lost "+when, names.StartAsLost, 1)
+		a.wantStart("new "+when, names.StartAsNew, 2)
+		a.wantStart("used "+when, names.StartAsUsed, 0)
 		k.wait(61 * time.Minute)
 		k.settle(k.nodes...)
 	}
 	a.trim()
 	a.wantUnsure()
-	a.wantStart("lost and trimmed", partition.StartAsLost, 0)
+	a.wantStart("lost and trimmed", names.StartAsLost, 0)
 }
 
 func TestAClaimShowsThatANameIsNotNew(t *testing.T) {
 	k, a, b, c, _ := start(t, 3)
 	k.loseBetweenChanges(a, b, c)
-	want(t, "the past", a.bind(record.Filter{}, partition.StartIfSure), partition.PastUnsure)
+	want(t, "the past", a.bind(record.Filter{}, names.StartIfSure), names.PastUnsure)
 	want(t, "the position's branch", a.claim().Branch, 0)
-	want(t, "the past once it is claimed", a.bind(record.Filter{}, partition.StartAsNew), partition.PastUsed)
+	want(t, "the past once it is claimed", a.bind(record.Filter{}, names.StartAsNew), names.PastUsed)
 	want(t, "the start", a.claim().Seq, 0)
 }
 
@@ -74,9 +74,9 @@ func TestForgettingTheLostNamesHoldsUntilTheNextLoss(t *testing.T) {
 	k.save(a, b, c)
 	a.trim()
 	k.recoverAll(a, b, c)
-	a.wantStart("new", partition.StartOrRefuse, 3)
+	a.wantStart("new", names.StartOrRefuse, 3)
 
 	k.loseBetweenChanges(a, b, c)
 	a.wantUnsure()
-	a.wantStart("lost", partition.StartAsLost, 4)
+	a.wantStart("lost", names.StartAsLost, 4)
 }

@@ -5,17 +5,18 @@ import (
 	"fmt"
 	"testing"
 
+	"example.com/baton/internal/replica/names"
 	"example.com/baton/internal/replica/partition"
 )
 
 func (n *node) join() (generation uint64) {
 	n.cluster.Helper()
-	bound, g, v, err := n.BindConsumer(partition.Binding{Name: "n"}, n.request(new(bell)))
+	bound, g, v, err := n.BindConsumer(names.Binding{Name: "n"}, n.request(new(bell)))
 	n.saved(g, v, err)
 	return bound.Generation
 }
 
-func (n *node) tryClaim(q partition.ClaimRequest) error {
+func (n *node) tryClaim(q names.ClaimRequest) error {
 	q.Name = "n"
 	_, _, _, err := n.ClaimConsumer(q, n.request(new(bell)))
 	n.cluster.run(3, n.cluster.nodes...)
@@ -24,38 +25,38 @@ func (n *node) tryClaim(q partition.ClaimRequest) error {
 
 func TestAForgottenGenerationIsRefusedForGood(t *testing.T) {
 	k, a, b, c := inSecondEpoch(t)
-	old := partition.ClaimRequest{Generation: a.join()}
+	old := names.ClaimRequest{Generation: a.join()}
 	a.claim()
 	want(t, "after another process's claim", a.tryClaim(old), nil)
 	a.saved(a.ForgetConsumer("n", a.request(new(bell))))
-	want(t, "once forgotten", a.tryClaim(old), partition.ErrNameForgotten)
+	want(t, "once forgotten", a.tryClaim(old), names.ErrNameForgotten)
 	k.loseBetweenChanges(a, b, c)
 	a.trim()
 	k.recoverAll(a, b, c)
-	want(t, "after a loss and a restart", a.tryClaim(old), partition.ErrNameForgotten)
-	next := partition.ClaimRequest{Generation: a.join()}
-	want(t, "in the name's next life", a.tryClaim(old), partition.ErrNameForgotten)
+	want(t, "after a loss and a restart", a.tryClaim(old), names.ErrNameForgotten)
+	next := names.ClaimRequest{Generation: a.join()}
+	want(t, "in the name's next life", a.tryClaim(old), names.ErrNameForgotten)
 	want(t, "a process of that life", a.tryClaim(next), nil)
 }
 
 func TestAForgottenGenerationIsRefusedOnceItsMarkHasGone(t *testing.T) {
 	k, a, b, c := inSecondEpoch(t)
 	k.loseBetweenChanges(a, b, c)
-	old := partition.ClaimRequest{Generation: a.join()}
+	old := names.ClaimRequest{Generation: a.join()}
 	a.saved(a.ForgetConsumer("n", a.request(new(bell))))
 	for i := range 100 {
 		a.saved(a.ForgetConsumer(fmt.Sprint(i), a.request(new(bell))))
 	}
-	want(t, "with no mark of its own", a.tryClaim(old), partition.ErrNameForgotten)
-	next := partition.ClaimRequest{Generation: a.join()}
-	want(t, "in the name's next life", a.tryClaim(old), partition.ErrNameForgotten)
+	want(t, "with no mark of its own", a.tryClaim(old), names.ErrNameForgotten)
+	next := names.ClaimRequest{Generation: a.join()}
+	want(t, "in the name's next life", a.tryClaim(old), names.ErrNameForgotten)
 	want(t, "a process of that life", a.tryClaim(next), nil)
 }
 
 func TestAJoinerMustKnowOfTheLastForgetting(t *testing.T) {
 	k, a, b, c := inSecondEpoch(t)
-	bind := func(after uint64) (ended partition.EndedError) {
-		_, _, _, err := a.BindConsumer(partition.Binding{Name: "n", After: after}, a.request(new(bell)))
+	bind := func(after uint64) (ended names.EndedError) {
+		_, _, _, err := a.BindConsumer(names.Binding{Name: "n", After: after}, a.request(new(bell)))
 		k.save(a, b, c)
 		if err != nil && !errors.As(err, &ended) {
 			t.Fatal(err)
@@ -74,8 +75,8 @@ func TestAJoinerMustKnowOfTheLastForgetting(t *testing.T) {
 
 func TestAClaimSparesAnOwnerOnlyWhileThatHasWorkToLose(t *testing.T) {
 	k, a, b, c := inSecondEpoch(t)
-	sparing, spared := partition.ClaimRequest{Spare: true}, error(partition.SparedError{Member: "m"})
-	own := func(q partition.StreamRequest) (partition.Claim, *partition.Stream) {
+	sparing, spared := names.ClaimRequest{Spare: true}, error(names.SparedError{Member: "m"})
+	own := func(q partition.StreamRequest) (names.Claim, *partition.Stream) {
 		claim := a.claim()
 		q.Name, q.Owner, q.Member = "n", claim.Owner, "m"
 		if q.Origin == partition.FromSnapshot { // it opens once its reset is saved
@@ -96,5 +97,5 @@ func TestAClaimSparesAnOwnerOnlyWhileThatHasWorkToLose(t *testing.T) {
 
 	own(partition.StreamRequest{Starved: true})
 	want(t, "when it has lost its work before", a.tryClaim(sparing), spared)
-	want(t, "a claim that spares nobody", a.tryClaim(partition.ClaimRequest{}), nil)
+	want(t, "a claim that spares nobody", a.tryClaim(names.ClaimRequest{}), nil)
 }

@@ -12,7 +12,7 @@ import (
 
 func TestHeldHistoryIsAwaitedUntilItsSilentNodeIsRemoved(t *testing.T) {
 	c, m := seeker(piece(1, 14, 15))
-	c.consumers.saved = []record.Consumer{{Name: "n", Owner: 1, Branch: 1, Seq: 5}}
+	c.tables.Names.Reset([]record.Consumer{{Name: "n", Owner: 1, Branch: 1, Seq: 5}})
 	m.Node(3).Down = true
 	gone := func() bool {
 		for _, now := range []host.Instant{1, 1, 1, host.Instant(10 * files.SourcePatience), host.Instant(20 * files.SourcePatience), host.Instant(30 * files.SourcePatience)} {
@@ -33,7 +33,7 @@ func TestHeldHistoryThatACopyHadTrimmedIsFetchedBack(t *testing.T) {
 	c, m := seeker(piece(1, 1, 10), piece(2, 11, 20))
 	c.log.Branches = append(c.log.Branches, record.Branch{ID: 2, Index: 9, Seq: 8})
 	c.Trim(1, Free)
-	c.consumers.saved = []record.Consumer{{Name: "n", Owner: 1, Branch: 1, Seq: 5}}
+	c.tables.Names.Reset([]record.Consumer{{Name: "n", Owner: 1, Branch: 1, Seq: 5}})
 	var d Duties
 	if c.tickHistory(&Tick{Map: m}, &d); len(d.FetchOld) != 1 || c.Holds(2) != Unread {
 		t.Fatalf("it makes %d fetches, and has the hold %v on the later changes", len(d.FetchOld), c.Holds(2))
@@ -48,7 +48,8 @@ func TestHeldHistoryThatACopyHadTrimmedIsFetchedBack(t *testing.T) {
 
 func TestACopyThatCatchesUpStillWantsTheHistoryThatItLetsGo(t *testing.T) {
 	c, _ := seeker(piece(1, 1, 10), piece(2, 11, 20))
-	c.env.HoldHistory, c.consumers.saved = true, []record.Consumer{{Name: "n", Owner: 1, Branch: 1, Seq: 5}}
+	c.env.HoldHistory = true
+	c.tables.Names.Reset([]record.Consumer{{Name: "n", Owner: 1, Branch: 1, Seq: 5}})
 	if _, hold := c.Trim(1, UnreadBehind); hold != Unread {
 		t.Fatalf("a member has the hold %v", hold)
 	}
@@ -74,7 +75,7 @@ func TestHistoryThatNoNameIsOwedIsNeitherFetchedNorAwaited(t *testing.T) {
 		m.Node(3).Down = true
 		c.Trim(1, test.overruled)
 		test.consumer.Name, test.consumer.Owner, test.consumer.Branch = "n", 1, 1
-		c.consumers.saved = []record.Consumer{test.consumer}
+		c.tables.Names.Reset([]record.Consumer{test.consumer})
 		var d Duties
 		if c.tickHistory(&Tick{Map: m}, &d); len(d.FetchOld) > 0 || c.trimPoint().Seq != 10 {
 			t.Errorf("%s: it makes %d fetches, and its trim point is %v", name, len(d.FetchOld), c.trimPoint())
@@ -87,7 +88,7 @@ func TestHistoryThatAllHaveRefusedIsNotAwaitedAfterARestart(t *testing.T) {
 	var bounds files.Bounds
 	for _, restarted := range []bool{false, true} {
 		c, m := seeker(piece(1, 14, 15))
-		c.consumers.saved = []record.Consumer{{Name: "n", Owner: 1}}
+		c.tables.Names.Reset([]record.Consumer{{Name: "n", Owner: 1}})
 		c.LoadBounds(bounds)
 		m.Node(3).Down = restarted
 		for range 2 {

@@ -104,7 +104,7 @@ func (c *Copy) Info(m *partmap.Map) (info Info, leads bool) {
 	for _, f := range c.lead.required {
 		info.ReplicaLag = max(info.ReplicaLag, c.log.Last.Index-max(f.acked, c.log.Saved))
 	}
-	for consumer := range c.consumers.named {
+	for consumer := range c.tables.Names.Named {
 		lag := Lag{Name: consumer.Name}
 		if c.id == 0 && history.IsArchive(consumer) {
 			lag.Archive = archiveTimes(&consumer)

@@ -27,7 +27,7 @@ func (c *Copy) openDesk(now host.Instant) *ledger.Desk {
 		l.attempts = ledger.Attempts{}
 	}
 	if l.desk == nil {
-		l.desk = ledger.NewDesk(&c.book, l.attempts, c.wake, &c.env.replyBytes, now)
+		l.desk = ledger.NewDesk(&c.tables.Book, l.attempts, c.wake, &c.env.replyBytes, now)
 		l.desk.Recovery = c.log.Branches.LastLoss()
 	}
 	return l.desk
@@ -246,8 +246,8 @@ func (v Active) Saved() record.Index { return v.c.log.Saved }
 
 // MayRun guesses whether TakeTurn would let a write run.
 func (v Active) MayRun(n *Numbered) bool {
-	q := v.c.requests.find(n.ID)
-	return n.Harmless || q != nil && n.Number == q.next()
+	next := v.c.tables.IDs.Next(n.ID)
+	return n.Harmless || next != 0 && n.Number == next
 }
 
 // Gate opens once the whole log so far is saved, and the active is known to have had no successor.

@@ -1,10 +1,10 @@
 package partition
 
 import (
-	"hash/crc32"
 	"slices"
 
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/replica/tables"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -18,40 +18,12 @@ type quiet struct {
 	from, to record.Index
 }
 
-// channels knows where the log's last message on each channel is, at the latest. So a subscriber whose place has been
-// trimmed can go on, if it has missed nothing. Channels share buckets, which bounds the memory.
-type channels struct {
-	since record.Index                  // it knows nothing of the records up to this
-	last  *[channelBuckets]record.Index // nil until there is a message
-}
-
-const channelBuckets = 512
-
-func bucketOf(channel []byte) uint32 { return crc32.ChecksumIEEE(channel) % channelBuckets }
-
-func (ch *channels) note(i record.Index, channel []byte) {
-	if ch.last == nil {
-		ch.last = new([channelBuckets]record.Index)
-	}
-	ch.last[bucketOf(channel)] = max(i, ch.last[bucketOf(channel)])
-}
-
 // SilentFrom reports whether the log certainly has no message on any of some channels, from a record on.
 func (c *Copy) SilentFrom(i record.Index, names []string) bool {
-	var wanted [channelBuckets]bool
-	for _, name := range names {
-		wanted[bucketOf([]byte(name))] = true
-	}
+	wanted := tables.BucketsOf(names)
 	c.lock()
 	defer c.unlock()
-	if c.channels.last != nil {
-		for bucket, last := range c.channels.last {
-			if wanted[bucket] && last >= i {
-				return false
-			}
-		}
-	}
-	return i > c.channels.since
+	return c.tables.SilentFrom(i, wanted)
 }
 
 // Publish has Commit log a message. It is for a numbered write that changes nothing. m must stay unchanged until then.
@@ -75,7 +47,7 @@ func (s *Stream) SkipToMessage(next record.Index) (_ record.Index, asleep bool) 
 	defer c.unlock()
 	switch {
 	case s.check() != "":
-	case next > c.lastMessage:
+	case next > c.tables.LastMessage:
 		if s.unlisted {
 			c.unlisted = slices.DeleteFunc(c.unlisted, func(other *Stream) bool { return other == s })
 		}
@@ -124,7 +96,7 @@ func (s *Stream) Resume(branch record.BranchID, next record.Index, onlyMessages 
 	case next == 0:
 	case next > o.Saved+1, branch != 0 && (known < 0 || slices.ContainsFunc(c.log.Branches[known+1:], func(b record.Branch) bool { return b.Lossy })):
 		o.Lost = true
-	case onlyMessages && next > c.lastMessage:
+	case onlyMessages && next > c.tables.LastMessage:
 	default:
 		o.Next, o.Behind = next, true
 		o.Lost, o.Later = next <= c.trimPoint().Index || o.Saved+1-next > maxBehind, next <= c.log.Floor().Index
@@ -154,7 +126,7 @@ func (s *Stream) Latest(unsaved bool) (last record.Index, g *Gate) {
 	}
 	last = c.log.Saved
 	if unsaved {
-		last = max(last, c.lastMessage)
+		last = max(last, c.tables.LastMessage)
 	}
 	return last, new(c.readGate(last))
 }

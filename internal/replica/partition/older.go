@@ -19,7 +19,7 @@ func (c *Copy) trimPoint() record.Point { return c.files.TrimPoint(&c.log, false
 // noteNeed tells the search which name it is for, if any.
 func (c *Copy) noteNeed(now host.Instant) {
 	var need files.Need
-	for r := range c.consumers.named {
+	for r := range c.tables.Names.Named {
 		if !r.Reset && c.files.Lacks(&c.log, r.Seq) && c.formatLevel() >= format.Level5 {
 			need = files.Need{Named: true, After: max(need.After, r.Seq)}
 		}
@@ -48,7 +48,7 @@ func (c *Copy) successor(m *partmap.Map) (_ partmap.Member, holds, ok bool) {
 // silent, they do not count as gone, however long that lasts. The search ends all the same, so that it holds up no move.
 func (c *Copy) holdOlder(m *partmap.Map) {
 	needed := false
-	for r := range c.consumers.named {
+	for r := range c.tables.Names.Named {
 		if c.owes(&r) {
 			lacked := c.files.Want(&c.log, r.Seq)
 			needed = needed || lacked

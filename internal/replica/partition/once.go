@@ -1,10 +1,8 @@
 package partition
 
 import (
-	"slices"
-	"time"
-
 	"example.com/baton/internal/replica/admit"
+	"example.com/baton/internal/replica/tables"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/store"
 )
@@ -18,10 +16,6 @@ import (
 // outcome is logged, even an error. Otherwise a delayed first sending could run after the client had been told that the
 // second failed.
 const (
-	// idleIDTime is how long an id lasts unused. Clients give theirs up after half of it.
-	idleIDTime = 10 * time.Minute
-	// owingIDTime is how long it lasts if its client may still be owed a popped element, unless room is short.
-	owingIDTime = 24 * time.Hour
 	// maxIDsPerUser bounds a partition's table. A user who cannot write loses nothing with an id, and so has fewer.
 	maxIDsPerUser, maxIDsPerReader = 16384, 256
 	// shortReplyBytes is what a write may store even on a node that is crowded with replies.
@@ -29,27 +23,17 @@ const (
 )
 
 // Numbered names one write.
-type Numbered struct {
-	User   string
-	ID     record.RequestID
-	Number uint64
-	Floor  uint64 // the id's lowest number that the client has no answer for
-	// Harmless says that its user cannot write. Running it twice then does no harm, so no reply is stored.
-	Harmless bool
-	Empty    bool // it has no commands
-	// Counts says that its reply is to get the homes' counts of its mail, so a repeat has a receipt even once that is posted.
-	Counts bool
-}
+type Numbered = tables.Numbered
 
-// Turn says what becomes of a numbered write.
-type Turn uint8
+// Turn says what becomes of it.
+type Turn = tables.Turn
 
-// The turns.
+// The turns that TakeTurn gives.
 const (
-	Runs      Turn = iota // its number is the next
-	Repeated              // its number has been used, and it gets that reply, which is empty if it was skipped
-	Gone                  // its id is unknown, or the partition has lost writes that were answered
-	OutOfTurn             // an earlier number has yet to run, or it is below a floor
+	Runs      = tables.Runs
+	Repeated  = tables.Repeated
+	Gone      = tables.Gone
+	OutOfTurn = tables.OutOfTurn
 )
 
 // crowded reports that a member is at a limit, and that stored replies are much of the node's memory. Writes that add no
@@ -94,11 +78,11 @@ func (c *Copy) openID(user string, most int, random uint64, r *Request) (record.
 		return 0, Gate{}, v
 	}
 	id, timeMs := record.RequestID(random>>1|1), c.timeMs(r.NowMs, r.Now)
-	for c.requests.find(id) != nil {
+	for c.tables.IDs.Next(id) != 0 {
 		id = (id + 2) % (1 << 63)
 	}
-	if idlest := c.requests.surplus(user, most); idlest != nil {
-		c.writeOutcome(record.Outcome{Step: record.Expired, ID: idlest.id}, timeMs)
+	if idlest := c.tables.IDs.Surplus(user, most); idlest != 0 {
+		c.writeOutcome(record.Outcome{Step: record.Expired, ID: idlest}, timeMs)
 	}
 	c.writeOutcome(record.Outcome{Step: record.Opened, ID: id, Text: []byte(user)}, timeMs)
 	return id, c.writeGate(), Verdict{}
@@ -117,20 +101,17 @@ func (c *Copy) writeOutcome(o record.Outcome, timeMs int64) {
 // is Repeated, or the news that the id is Gone, may then be given once g opens.
 func (t *Txn) TakeTurn(n *Numbered, g *Gate) (turn Turn, reply string) {
 	c := t.copy
-	q := c.requests.find(n.ID)
-	gone := q == nil || q.expired != 0 || q.user != n.User || n.Floor > q.next()
+	turn, stored := c.tables.IDs.TurnOf(n)
 	switch {
-	case n.Harmless && ((q == nil || q.expired != 0) && !n.Empty || !gone && n.Number < q.next() && (n.Number < q.first || q.replies[n.Number-q.first].text == "")):
-		return Runs, "" // again, and with no outcome
-	case gone, n.Floor <= n.Number && n.Number < q.first && len(q.replies) > 0 && q.replies[0].text == "":
-		// The second is a request from while its user could not write. It was forgotten before its client had the answer.
+	case turn == tables.RunsAgain:
+		return Runs, ""
+	case turn == Gone:
 		// The answer waits until the whole log is saved and the lease is known to hold. Only then is it sure that no
 		// earlier sending of the write can still take effect.
-		turn, *g = Gone, c.readGate(c.log.Last.Index)
-	case n.Number < max(q.first, n.Floor) || n.Number > q.next() || n.Number-n.Floor >= record.Window:
-		turn = OutOfTurn
-	case n.Number < q.next():
-		turn, reply = Repeated, c.repeat(n, q.replies[n.Number-q.first], g)
+		*g = c.readGate(c.log.Last.Index)
+	case turn == OutOfTurn:
+	case turn == Repeated:
+		reply = c.repeat(n, stored, g)
 	case n.Harmless:
 		t.outcome = record.Outcome{Step: record.Skipped, ID: n.ID, Number: n.Number, Floor: n.Number}
 		return Runs, ""
@@ -139,9 +120,7 @@ func (t *Txn) TakeTurn(n *Numbered, g *Gate) (turn Turn, reply string) {
 	default:
 		t.outcome, t.freedBytes = record.Outcome{Step: record.Ran, ID: n.ID, Number: n.Number, Floor: n.Floor}, 0
 		if t.Full != admit.None {
-			for _, r := range q.replies[:q.below(n.Floor, c.log.Saved)] {
-				t.freedBytes += len(r.text)
-			}
+			t.freedBytes = c.tables.IDs.FreedBytes(n, c.log.Saved)
 		}
 		return Runs, ""
 	}
@@ -149,12 +128,12 @@ func (t *Txn) TakeTurn(n *Numbered, g *Gate) (turn Turn, reply string) {
 	return turn, reply
 }
 
-func (c *Copy) repeat(n *Numbered, stored reply, g *Gate) string {
-	*g = c.readGate(stored.index)
-	if p := c.outbox.find(stored.index); p != nil && !p.posted || n.Counts && stored.text != "" {
-		g.mail = stored.index
+func (c *Copy) repeat(n *Numbered, stored *tables.Reply, g *Gate) string {
+	*g = c.readGate(stored.Index)
+	if c.tables.Outbox.Owes(stored.Index) || n.Counts && stored.Text != "" {
+		g.mail = stored.Index
 	}
-	return stored.text
+	return stored.Text
 }
 
 // Reply gives a numbered write the reply that Commit will log, and must stay unchanged until then.
@@ -170,27 +149,13 @@ func (t *Txn) Reply(b []byte) {
 // KeepTurn has Commit log only t's changes, and leave its number unused. It is for a write that must start again.
 func (t *Txn) KeepTurn() { t.outcome, t.mail, t.tie, t.reruns = record.Outcome{}, nil, nil, true }
 
-func (c *Copy) lifetimeOf(q *requester) time.Duration {
-	if c.lead.full <= admit.AwaitsTrim && slices.ContainsFunc(q.replies, func(r reply) bool { return record.MayHoldElement(r.text) }) {
-		return owingIDTime
-	}
-	return idleIDTime
-}
-
 // sweepIDs drops the ids that have been idle for too long, and forgets those whose expiry is saved.
 func (c *Copy) sweepIDs(t *Tick) {
-	rs := &c.requests
-	if len(rs.byID) == 0 || t.NowMs == 0 || t.Now < rs.sweepAt {
+	if t.NowMs == 0 || !c.tables.IDs.Sweep(t.Now, c.log.Saved) || !c.serving() {
 		return
 	}
-	rs.sweepAt = t.Now.Add(idleIDTime / 10)
 	timeMs := c.timeMs(t.NowMs, t.Now)
-	for _, q := range rs.sorted() {
-		switch {
-		case q.expired != 0 && q.expired <= c.log.Saved:
-			rs.remove(q)
-		case q.expired == 0 && c.serving() && timeMs-q.usedMs > c.lifetimeOf(q).Milliseconds():
-			c.writeOutcome(record.Outcome{Step: record.Expired, ID: q.id}, timeMs)
-		}
+	for _, id := range c.tables.IDs.Idle(timeMs, c.lead.full <= admit.AwaitsTrim) {
+		c.writeOutcome(record.Outcome{Step: record.Expired, ID: id}, timeMs)
 	}
 }

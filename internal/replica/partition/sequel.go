@@ -81,7 +81,7 @@ func (c *Copy) findSequel(epoch record.Epoch, branch record.BranchID, after reco
 		s = history.Sequel{Branches: append(record.FailoverLog(nil), l.Branches...), Saved: l.Saved, First: max(after.Index, floor.Index) + 1}
 	}
 	if s.First > after.Index+1 {
-		s.Consumers = c.consumers.at(l.Saved)
+		s.Consumers = c.tables.Names.At(l.Saved)
 	}
 	for next := s.First; bytes > 0 && next <= l.Saved; {
 		e := l.Read(next, l.Saved, bytes)

@@ -37,7 +37,7 @@ func (c *Copy) SnapshotNeed() Need {
 		return Need{Urgent: f.Rewrite}
 	}
 	urgent := f.Rewrite || slices.ContainsFunc(c.streams, (*Stream).awaitsSnapshot)
-	sizes, staleMs := c.lookAtKeys(), earlierMs(c.outbox.staleMs(f.Mail, f.Base.Index), c.book.StaleMs(f.Ledger, f.Base.Index))
+	sizes, staleMs := c.lookAtKeys(), earlierMs(c.tables.Outbox.StaleMs(f.Mail, f.Base.Index), c.tables.Book.StaleMs(f.Ledger, f.Base.Index))
 	return Need{
 		ReplayBytes: f.ReplayBytes, DataBytes: sizes.bytes, SnapshotBytes: f.SnapshotBytes, NextBytes: sizes.fileBytes,
 		KeptBytes: f.Readers.KeptBytes(), Urgent: urgent, Sending: c.upkeep.snapshotting != nil, ReplyMs: earlierMs(f.ReplyMs, staleMs),
@@ -127,7 +127,7 @@ func (c *Copy) startSnapshotAt(ticket *Ticket, at record.Index) *Snapshotting {
 func (c *Copy) baseAt(i record.Index) history.Base {
 	b := history.Base{Generation: c.files.Base.Generation, Damaged: c.files.Damaged}
 	b.Point, b.TimeMs = c.log.At(i)
-	c.storeIn(&b)
+	c.tables.StoreIn(&b)
 	b.Branches = slices.Clone(c.log.Branches[:c.log.Branches.Find(i)+1])
 	return b
 }
@@ -320,7 +320,7 @@ func (c *Copy) replace(base *history.Base, keys *store.Store) {
 	c.log.Reset(base)
 	c.setApplied(base.Index+1, base.Index)
 	c.data, c.undo, c.undoBytes, c.largeWrite = keys, false, 0, 0
-	c.loadFrom(base)
+	c.tables.Reset(base)
 	c.sizes = sizes{bytes: keys.Bytes(), fileBytes: keys.SnapshotBytes(), stale: true}
 	c.files.Replace(base, keys.SnapshotBytes())
 	c.upkeep = upkeep{}

@@ -10,11 +10,6 @@ import "example.com/baton/internal/storage/record"
 //
 // The partition cannot tell whether that owner is well. It names it, and the claimant looks in the member list.
 
-// SparedError refuses a claim for the sake of the owner.
-type SparedError struct{ Member string }
-
-func (e SparedError) Error() string { return "the owner has yet to commit: " + e.Member }
-
 // sparedOwner returns the member that should keep a name for now, if any.
 func (c *Copy) sparedOwner(consumer *record.Consumer) string {
 	behind := consumer.Seq < c.log.SavedPoint().Seq

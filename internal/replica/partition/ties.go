@@ -37,7 +37,7 @@ func (c *Copy) findTies(from record.Index, sinceMs int64, bytes int) (t history.
 	defer c.unlock()
 	l := &c.log
 	end := history.Base{Point: l.Last}
-	c.storeIn(&end)
+	c.tables.StoreIn(&end)
 	t = history.Ties{Last: l.Last.Index, Epoch: l.Branch.ID.Epoch(), SureMs: l.TimeMs, Next: max(from, l.Floor().Index+1)}
 	t.Recovery = l.Branches.LastLoss()
 	t.Lent, t.Needs, t.TrimmedMs = map[record.PartitionID][]record.Index{}, end.Ledger.Needs, c.trimmedMs()

@@ -116,7 +116,7 @@ var _ = area([]bug{
 	{
 		name:   "snapshot-forgets-the-ledger",
 		family: "transactions", symptom: "P10|P6|P1 streamed",
-		edits: []edit{{"replica/partition/metadata.go", "b.Ledger = m.book.At(b.Index)", ""}},
+		edits: []edit{{"replica/tables/tables.go", "b.Ledger = t.Book.At(b.Index)", ""}},
 	},
 	// A transaction that holds loans does not wait for an older one.
 	{

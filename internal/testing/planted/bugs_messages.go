@@ -88,7 +88,7 @@ var _ = area([]bug{
 	{
 		name: "recovered-home-takes-old-mail", test: "front/gateway.TestAForcedRecoveryPublishesNoMessageAgain",
 		family: "messages", symptom: "P9 order", odds: unseen,
-		edits: []edit{{"replica/partition/mail.go", "s.Fence < c.env.view.Load().ForcedFence(c.id)", "false"}},
+		edits: []edit{{"replica/tables/stamps.go", "stamp.Fence < forcedFence", "false"}},
 	},
 	// A transaction's mail waits until its record is saved.
 	{
@@ -96,7 +96,7 @@ var _ = area([]bug{
 		family: "messages", symptom: "P9 saved",
 		edits: []edit{
 			{"replica/partition/commit.go", "g.mail = c.applied", "g.mail = c.applied; c.env.Mail.add(c, c, &c.mailOffered)"},
-			{"replica/partition/mail.go", "if p.Index > c.log.Saved {", "if false {"},
+			{"replica/tables/posting.go", "if p.Index > saved {", "if false {"},
 		},
 	},
 })

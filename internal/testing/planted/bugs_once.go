@@ -11,14 +11,14 @@ var _ = area([]bug{
 		family: "gateway", symptom: wrongEffect,
 		edits: []edit{
 			{"replica/partition/once.go", "record.RequestID(random>>1|1)", "record.RequestID(1)"},
-			{"replica/partition/once.go", "for c.requests.find(id) != nil {", "for false {"},
+			{"replica/partition/once.go", "for c.tables.IDs.Next(id) != 0 {", "for false {"},
 		},
 	},
 	// 2. A number that is known gets its first reply.
 	{
 		name: "known-number-runs-again", test: "testing/simulation.TestWritesWhoseAnswersAreLostGetTheirFirstReplies",
 		family: "gateway", symptom: "P8 once",
-		edits: []edit{{"replica/partition/once.go", "case n.Number < q.next():", "case n.Number < q.next():\nif q.replies[n.Number-q.first].text != \"\" { return Runs, \"\" }"}},
+		edits: []edit{{"replica/partition/once.go", "case turn == Repeated:", "case turn == Repeated:\nif stored.Text != \"\" { return Runs, \"\" }"}},
 	},
 	// 3. Every outcome is logged.
 	{
@@ -30,18 +30,18 @@ var _ = area([]bug{
 	{
 		name: "table-is-not-cut", test: "replica/partition.TestTheTableIsCutWithTheKeys",
 		family: "gateway", symptom: wrongEffect + "|P8 answered|copies:",
-		edits: []edit{{"replica/partition/metadata.go", "m.requests.cut(keep)", ""}},
+		edits: []edit{{"replica/tables/tables.go", "t.IDs.cut(keep)", ""}},
 	},
 	// 5. Only the floor drops a reply.
 	{
 		name: "replies-dropped-above-the-floor", test: "replica/partition.TestTheTableGoesThroughSnapshotsRefillsAndRestarts",
 		family: "gateway", symptom: "P8 answered|P5 progress", odds: rare,
-		edits: []edit{{"replica/partition/requests.go", "q.first+uint64(n) < floor && ", ""}},
+		edits: []edit{{"replica/tables/ids.go", "q.first+uint64(n) < floor && ", ""}},
 	},
 	// 6. An id is gone only by a saved log and a lease.
 	{
 		name: "gone-without-a-lease", test: "replica/partition.TestGoneWaitsForALease", odds: unseen,
-		edits: []edit{{"replica/partition/once.go", "Gone, c.readGate(c.log.Last.Index)", "Gone, Gate{copy: c, saved: true}"}},
+		edits: []edit{{"replica/partition/once.go", "*g = c.readGate(c.log.Last.Index)", "*g = Gate{copy: c, saved: true}"}},
 	},
 	// 7. A queue takes only the answer to its head's last sending.
 	{

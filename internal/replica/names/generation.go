@@ -1,4 +1,4 @@
-package partition
+package names
 
 import (
 	"fmt"
@@ -20,7 +20,8 @@ import (
 // maxMarks bounds the marks of forgotten names.
 const maxMarks = 64
 
-func exists(consumer *record.Consumer) bool { return consumer.Owner != 0 && !consumer.Forgotten }
+// Exists reports whether a name has been created, and not forgotten since.
+func Exists(consumer *record.Consumer) bool { return consumer.Owner != 0 && !consumer.Forgotten }
 
 func countMarks(all []record.Consumer) (marks int) {
 	for _, c := range all {
@@ -34,11 +35,11 @@ func countMarks(all []record.Consumer) (marks int) {
 // dropOldMarks takes consumers in the order of their last records.
 func dropOldMarks(all []record.Consumer) []record.Consumer {
 	for countMarks(all) > maxMarks {
-		i := slices.IndexFunc(all, func(c record.Consumer) bool { return c.Forgotten && c.Name != lostNames })
+		i := slices.IndexFunc(all, func(c record.Consumer) bool { return c.Forgotten && c.Name != Lost })
 		token := all[i].Generation
 		all = slices.Delete(all, i, i+1)
-		if i = slices.IndexFunc(all, func(c record.Consumer) bool { return c.Name == lostNames }); i < 0 {
-			i, all = len(all), append(all, record.Consumer{Name: lostNames, Forgotten: true})
+		if i = slices.IndexFunc(all, func(c record.Consumer) bool { return c.Name == Lost }); i < 0 {
+			i, all = len(all), append(all, record.Consumer{Name: Lost, Forgotten: true})
 		}
 		all[i].Owner, all[i].Generation = max(all[i].Owner, token), max(all[i].Generation, token)
 	}
@@ -46,9 +47,9 @@ func dropOldMarks(all []record.Consumer) []record.Consumer {
 }
 
 // lowestGeneration returns the token below which all of a name's generations have ended.
-func (c *Copy) lowestGeneration(consumer *record.Consumer) uint64 {
+func (r Rules) lowestGeneration(consumer *record.Consumer) uint64 {
 	if consumer.Owner == 0 {
-		return c.consumers.current(lostNames).Generation
+		return r.Table.Current(Lost).Generation
 	}
 	return consumer.Generation
 }
@@ -59,36 +60,29 @@ type EndedError struct{ Token uint64 }
 func (e EndedError) Error() string { return fmt.Sprint("ENDED ", e.Token) }
 
 // forgottenSince reports whether the generation that a process shows, if it shows one, has ended.
-func (c *Copy) forgottenSince(consumer *record.Consumer, generation uint64) bool {
-	return generation != 0 && (generation < c.lowestGeneration(consumer) || !exists(consumer) && c.past(consumer) == PastNew)
+func (r Rules) forgottenSince(consumer *record.Consumer, generation uint64) bool {
+	return generation != 0 && (generation < r.lowestGeneration(consumer) || !Exists(consumer) && r.past(consumer) == PastNew)
 }
 
-// create makes a name that is missing. One that may not be new goes on in its generation, whose processes may be running.
-func (c *Copy) create(consumer *record.Consumer, isNew bool, r *Request) error {
-	if exists(consumer) {
+// Create makes a name that is missing. One that may not be new goes on in its generation, whose processes may be running.
+func (r Rules) Create(consumer *record.Consumer, isNew bool) error {
+	if Exists(consumer) {
 		return nil
 	}
-	if all := c.consumers.at(c.log.Last.Index); len(all)-countMarks(all) >= MaxConsumers {
+	if all := r.Table.At(r.Log.Last.Index); len(all)-countMarks(all) >= MaxConsumers {
 		return ErrTooManyConsumers
 	}
-	lowest := c.lowestGeneration(consumer)
-	*consumer = record.Consumer{Name: consumer.Name, Owner: max(lowest, c.nextToken(consumer, r)), Generation: lowest}
+	lowest := r.lowestGeneration(consumer)
+	*consumer = record.Consumer{Name: consumer.Name, Owner: max(lowest, r.nextToken(consumer)), Generation: lowest}
 	if isNew {
 		consumer.Generation = consumer.Owner
 	}
 	return nil
 }
 
-// ForgetConsumer removes a named consumer.
-func (c *Copy) ForgetConsumer(name string, r *Request) (Gate, Verdict, error) {
-	return c.updateConsumer(name, r, func(consumer *record.Consumer) error {
-		*consumer = c.markOf(consumer, r)
-		return nil
-	})
-}
-
-// markOf returns the record that forgets a name.
-func (c *Copy) markOf(consumer *record.Consumer, r *Request) record.Consumer {
-	token := c.nextToken(consumer, r)
-	return record.Consumer{Name: consumer.Name, Forgotten: true, Owner: token, Generation: token, Heeded: c.lead.branch.ID}
+// Mark returns the record that forgets a name.
+func (r Rules) Mark(name string) record.Consumer {
+	last := r.Table.Current(name)
+	token := r.nextToken(&last)
+	return record.Consumer{Name: name, Forgotten: true, Owner: token, Generation: token, Heeded: r.Log.Branch.ID}
 }

@@ -1,4 +1,4 @@
-package partition
+package names
 
 import (
 	"cmp"
@@ -41,8 +41,8 @@ const (
 	PastUnsure Past = "UNSURE" // a claim may have been lost
 )
 
-func (c *Copy) past(consumer *record.Consumer) Past {
-	switch loss := c.lastLoss(); {
+func (r Rules) past(consumer *record.Consumer) Past {
+	switch loss := r.Log.Branches.LastLoss(); {
 	case consumer.Claimed != 0:
 		return PastUsed
 	case loss == 0, consumer.Forgotten && loss <= consumer.Heeded:
@@ -69,39 +69,36 @@ type Bound struct {
 	Generation uint64
 }
 
-// BindConsumer creates a name, or checks its filter. It may give one that has no position its start. It deposes nobody.
-func (c *Copy) BindConsumer(b Binding, r *Request) (bound Bound, g Gate, v Verdict, err error) {
-	g, v, err = c.updateConsumer(b.Name, r, func(consumer *record.Consumer) error {
-		if c.forgottenSince(consumer, b.Generation) {
-			return ErrNameForgotten
-		}
-		if ended := c.lowestGeneration(consumer); !exists(consumer) && b.After != 0 && b.After < ended {
-			return EndedError{ended}
-		}
-		bound.Past = c.past(consumer)
-		loss, open := c.firstOpenLoss()
-		start := decideStart(b, consumer, bound.Past, open)
-		switch {
-		case start == StartOrRefuse:
-			return ErrUnsure
-		case start == StartIfSure && !exists(consumer):
-			return nil
-		}
-		if err := c.create(consumer, bound.Past == PastNew || start == StartAsNew && !b.Filter.Resync, r); err != nil {
-			return err
-		}
-		switch {
-		case start == StartAsLost:
-			consumer.Branch, consumer.Seq = loss.ID, loss.Seq
-		case start == StartAsUsed && c.lastLoss() != 0:
-			consumer.Branch, consumer.Seq = c.log.Branches[0].ID, 0
-		case start == StartAsUsed, start == StartAsNew:
-			consumer.Branch, consumer.Seq = c.lead.branch.ID, c.log.SavedPoint().Seq
-		}
-		bound.Generation = consumer.Owner
-		return bind(consumer, b.Filter)
-	})
-	return bound, g, v, err
+// Bind creates a name, or checks its filter. It may give one that has no position its start. It deposes nobody.
+func (r Rules) Bind(consumer *record.Consumer, b Binding) (bound Bound, _ error) {
+	if r.forgottenSince(consumer, b.Generation) {
+		return bound, ErrNameForgotten
+	}
+	if ended := r.lowestGeneration(consumer); !Exists(consumer) && b.After != 0 && b.After < ended {
+		return bound, EndedError{ended}
+	}
+	bound.Past = r.past(consumer)
+	loss, open := r.firstOpenLoss()
+	start := decideStart(b, consumer, bound.Past, open)
+	switch {
+	case start == StartOrRefuse:
+		return bound, ErrUnsure
+	case start == StartIfSure && !Exists(consumer):
+		return bound, nil
+	}
+	if err := r.Create(consumer, bound.Past == PastNew || start == StartAsNew && !b.Filter.Resync); err != nil {
+		return bound, err
+	}
+	switch {
+	case start == StartAsLost:
+		consumer.Branch, consumer.Seq = loss.ID, loss.Seq
+	case start == StartAsUsed && r.Log.Branches.LastLoss() != 0:
+		consumer.Branch, consumer.Seq = r.Log.Branches[0].ID, 0
+	case start == StartAsUsed, start == StartAsNew:
+		consumer.Branch, consumer.Seq = r.Log.Branch.ID, r.Log.SavedPoint().Seq
+	}
+	bound.Generation = consumer.Owner
+	return bound, bind(consumer, b.Filter)
 }
 
 // decideStart lets what the partition knows overrule what the binding asks for.
@@ -119,26 +116,18 @@ func decideStart(b Binding, consumer *record.Consumer, past Past, openLoss bool)
 	return b.Start
 }
 
-// lostNames is the name of the mark that stands for all the names lost before it. No client can use it.
-const lostNames = ""
-
-// ForgetLostConsumers gives up the names that losses have taken so far, so that an unknown one is new.
-func (c *Copy) ForgetLostConsumers(r *Request) (Gate, Verdict, error) {
-	return c.updateConsumer(lostNames, r, func(consumer *record.Consumer) error {
-		*consumer = c.markOf(consumer, r)
-		return nil
-	})
-}
+// Lost is the name of the mark that stands for all the names lost before it. No client can use it.
+const Lost = ""
 
 // firstOpenLoss returns where the oldest loss stands whose names the operator has not forgotten.
-func (c *Copy) firstOpenLoss() (_ record.Branch, open bool) {
-	closed := c.consumers.current(lostNames).Heeded
-	switch i := slices.IndexFunc(c.log.Branches, func(b record.Branch) bool { return b.Lossy && cmp.Or(b.PrunedLoss, b.ID) > closed }); i {
+func (r Rules) firstOpenLoss() (_ record.Branch, open bool) {
+	closed := r.Table.Current(Lost).Heeded
+	switch i := slices.IndexFunc(r.Log.Branches, func(b record.Branch) bool { return b.Lossy && cmp.Or(b.PrunedLoss, b.ID) > closed }); i {
 	case -1:
 		return record.Branch{}, false
 	case 0: // the oldest branch may only stand in for one that has been pruned
-		return record.Branch{ID: c.log.Branches[0].ID}, true
+		return record.Branch{ID: r.Log.Branches[0].ID}, true
 	default:
-		return c.log.Branches[i], true
+		return r.Log.Branches[i], true
 	}
 }

@@ -1,4 +1,4 @@
-package partition
+package tables
 
 import (
 	"bytes"
@@ -13,9 +13,9 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-// outbox holds the log's mail until a saved record lists it as posted (mail.go). So every copy has the same parcels,
+// Outbox holds the log's mail until a saved record lists it as posted (partition/mail.go). So every copy has the same parcels,
 // whichever of them has done the posting, and none needs the records themselves, which may be trimmed.
-type outbox struct {
+type Outbox struct {
 	parcels []parcel // oldest first
 	// firstListing is the first unsaved record that lists some as posted, or 0.
 	firstListing record.Index
@@ -36,26 +36,26 @@ type parcel struct {
 func (p *parcel) bytes() int64 { return int64(unsafe.Sizeof(*p)) + int64(len(p.Mail)) }
 
 // after returns the parcels of the records after i.
-func (o *outbox) after(i record.Index) []parcel {
+func (o *Outbox) after(i record.Index) []parcel {
 	n, _ := slices.BinarySearchFunc(o.parcels, i+1, func(p parcel, i record.Index) int { return cmp.Compare(p.Index, i) })
 	return o.parcels[n:]
 }
 
 // find returns the parcel of record i, or nil.
-func (o *outbox) find(i record.Index) *parcel {
+func (o *Outbox) find(i record.Index) *parcel {
 	if rest := o.after(i - 1); len(rest) > 0 && rest[0].Index == i {
 		return &rest[0]
 	}
 	return nil
 }
 
-func (o *outbox) add(stored record.Parcel) {
+func (o *Outbox) add(stored record.Parcel) {
 	p := parcel{Parcel: stored}
 	o.parcels = append(o.parcels, p)
 	o.memory.Add(p.bytes())
 }
 
-func (o *outbox) remove(goes func(*parcel) bool) {
+func (o *Outbox) remove(goes func(*parcel) bool) {
 	o.parcels = slices.DeleteFunc(o.parcels, func(p parcel) bool {
 		if !goes(&p) {
 			return false
@@ -78,7 +78,7 @@ func (o *outbox) remove(goes func(*parcel) bool) {
 }
 
 // noteMail takes the mail in record i.
-func (o *outbox) noteMail(i record.Index, r record.Record) {
+func (o *Outbox) noteMail(i record.Index, r record.Record) {
 	p := record.Parcel{Index: i, TimeMs: r.TimeMs()}
 	p.Mail, p.Epoch, p.Fence = r.Mail()
 	if !log.Large(r) || len(p.Mail) <= len(r)/2 { // as in keepText
@@ -92,7 +92,7 @@ func (o *outbox) noteMail(i record.Index, r record.Record) {
 }
 
 // notePosted takes the list in record i.
-func (o *outbox) notePosted(i record.Index, r record.Record) {
+func (o *Outbox) notePosted(i record.Index, r record.Record) {
 	for index := range r.Posted() {
 		p := o.find(index)
 		if p == nil { // a restore drops the outbox
@@ -105,7 +105,7 @@ func (o *outbox) notePosted(i record.Index, r record.Record) {
 	}
 }
 
-func (o *outbox) save(saved record.Index) {
+func (o *Outbox) save(saved record.Index) {
 	if o.firstListing != 0 && o.firstListing <= saved {
 		o.remove(func(p *parcel) bool { return p.listedBy(saved) })
 	}
@@ -113,7 +113,7 @@ func (o *outbox) save(saved record.Index) {
 
 func (p *parcel) listedBy(i record.Index) bool { return p.listedIn != 0 && p.listedIn <= i }
 
-func (o *outbox) cut(keep record.Index) {
+func (o *Outbox) cut(keep record.Index) {
 	for i := range o.parcels {
 		if p := &o.parcels[i]; p.listedIn > keep {
 			p.listedIn = 0
@@ -123,7 +123,7 @@ func (o *outbox) cut(keep record.Index) {
 }
 
 // at returns the parcels as of a record at or after the saved point.
-func (o *outbox) at(i record.Index) (all []record.Parcel) {
+func (o *Outbox) at(i record.Index) (all []record.Parcel) {
 	for _, p := range o.parcels {
 		if p.Index <= i && !p.listedBy(i) {
 			all = append(all, p.Parcel)
@@ -133,7 +133,7 @@ func (o *outbox) at(i record.Index) (all []record.Parcel) {
 }
 
 // reset replaces the parcels by a snapshot's.
-func (o *outbox) reset(all []record.Parcel) {
+func (o *Outbox) reset(all []record.Parcel) {
 	o.remove(func(*parcel) bool { return true })
 	o.takenThrough = 0
 	for _, p := range all {
@@ -141,8 +141,8 @@ func (o *outbox) reset(all []record.Parcel) {
 	}
 }
 
-// staleMs is the time of the oldest parcel in the snapshot of record i, if a new snapshot would lack any of them, and else 0.
-func (o *outbox) staleMs(stored files.Mail, i record.Index) int64 {
+// StaleMs is the time of the oldest parcel in the snapshot of record i, if a new snapshot would lack any of them, and else 0.
+func (o *Outbox) StaleMs(stored files.Mail, i record.Index) int64 {
 	if len(o.parcels)-len(o.after(i)) < stored.Parcels {
 		return stored.OldestMs
 	}

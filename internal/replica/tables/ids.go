@@ -1,4 +1,4 @@
-package partition
+package tables
 
 import (
 	"cmp"
@@ -12,10 +12,10 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-// requests is the table of request ids (once.go), as of the end of the log. Each fact in it carries the index of its
+// IDs is the table of request ids (partition/once.go), as of the end of the log. Each fact in it carries the index of its
 // record. So the table can be cut with the log, and a snapshot can store it as of the same record as the keys. A table
 // newer than the keys would confirm writes that were lost, and an older one would let writes run twice.
-type requests struct {
+type IDs struct {
 	recent  recentIDs
 	byID    map[record.RequestID]*requester
 	tenants map[string]tenant // by user
@@ -29,18 +29,18 @@ type requests struct {
 type requester struct {
 	id      record.RequestID
 	first   uint64 // the number of replies[0]
-	replies []reply
+	replies []Reply
 	usedMs  int64
 	expired record.Index // 0 until it is
 	opened  record.Index
 	user    string
 }
 
-// reply is empty if its write was skipped.
-type reply struct {
-	index  record.Index
+// Reply is the stored outcome of a write.
+type Reply struct {
+	Index  record.Index
 	timeMs int64
-	text   string
+	Text   string // empty if the write was skipped
 }
 
 func (q *requester) next() uint64 { return q.first + uint64(len(q.replies)) }
@@ -53,7 +53,7 @@ type recentIDs struct {
 	next       uint8 // to be replaced
 }
 
-func (rs *requests) find(id record.RequestID) *requester {
+func (rs *IDs) find(id record.RequestID) *requester {
 	r := &rs.recent
 	if i := slices.Index(r.ids[:], id); i >= 0 {
 		return r.requesters[i]
@@ -82,14 +82,14 @@ func keepText(r record.Record, b []byte) string {
 }
 
 // charge counts replies as memory, with a sign of 1 or -1.
-func (rs *requests) charge(replies []reply, sign int64) {
+func (rs *IDs) charge(replies []Reply, sign int64) {
 	for _, r := range replies {
-		rs.grow(sign * (int64(unsafe.Sizeof(r)) + int64(len(r.text))))
+		rs.grow(sign * (int64(unsafe.Sizeof(r)) + int64(len(r.Text))))
 	}
 }
 
 // grow tells the node's total only of large differences, since all workers share its cache line.
-func (rs *requests) grow(bytes int64) {
+func (rs *IDs) grow(bytes int64) {
 	const slack = 4 << 10
 	if rs.bytes += bytes; max(rs.bytes-rs.counted, rs.counted-rs.bytes) > slack {
 		rs.memory.Add(rs.bytes - rs.counted)
@@ -97,7 +97,7 @@ func (rs *requests) grow(bytes int64) {
 	}
 }
 
-func (rs *requests) add(q *requester) {
+func (rs *IDs) add(q *requester) {
 	if rs.byID == nil {
 		rs.byID, rs.tenants = map[record.RequestID]*requester{}, map[string]tenant{}
 	}
@@ -108,7 +108,7 @@ func (rs *requests) add(q *requester) {
 	rs.charge(q.replies, 1)
 }
 
-func (rs *requests) remove(q *requester) {
+func (rs *IDs) remove(q *requester) {
 	rs.grow(-int64(unsafe.Sizeof(*q)))
 	rs.charge(q.replies, -1)
 	delete(rs.byID, q.id)
@@ -118,7 +118,7 @@ func (rs *requests) remove(q *requester) {
 }
 
 // note takes the outcome in record i.
-func (rs *requests) note(i record.Index, r record.Record, saved record.Index) {
+func (rs *IDs) note(i record.Index, r record.Record, saved record.Index) {
 	var o record.Outcome
 	o.Decode(r)
 	switch q := rs.find(o.ID); {
@@ -130,7 +130,7 @@ func (rs *requests) note(i record.Index, r record.Record, saved record.Index) {
 	default:
 		n := q.below(o.Floor, saved)
 		rs.charge(q.replies[:n], -1)
-		q.replies = append(dropFirst(q.replies, n), reply{i, r.TimeMs(), keepText(r, o.Text)})
+		q.replies = append(dropFirst(q.replies, n), Reply{i, r.TimeMs(), keepText(r, o.Text)})
 		q.first, q.usedMs = q.first+uint64(n), r.TimeMs()
 		rs.charge(q.replies[len(q.replies)-1:], 1)
 	}
@@ -138,14 +138,14 @@ func (rs *requests) note(i record.Index, r record.Record, saved record.Index) {
 
 // below returns how many replies a floor frees. An unsaved one stays, since it may have to be cut.
 func (q *requester) below(floor uint64, saved record.Index) (n int) {
-	for n < len(q.replies) && q.first+uint64(n) < floor && q.replies[n].index <= saved {
+	for n < len(q.replies) && q.first+uint64(n) < floor && q.replies[n].Index <= saved {
 		n++
 	}
 	return n
 }
 
 // dropFirst moves a few replies up, which keeps their array in use. A hot partition has thousands, which stay where they are.
-func dropFirst(replies []reply, n int) []reply {
+func dropFirst(replies []Reply, n int) []Reply {
 	const few = 16
 	if len(replies)-n <= few {
 		return slices.Delete(replies, 0, n)
@@ -157,13 +157,13 @@ func dropFirst(replies []reply, n int) []reply {
 // through returns how many of the replies are in records up to i.
 func (q *requester) through(i record.Index) int {
 	n := len(q.replies)
-	for n > 0 && q.replies[n-1].index > i {
+	for n > 0 && q.replies[n-1].Index > i {
 		n--
 	}
 	return n
 }
 
-func (rs *requests) cut(keep record.Index) {
+func (rs *IDs) cut(keep record.Index) {
 	for _, q := range rs.byID {
 		if q.opened > keep {
 			rs.remove(q)
@@ -177,19 +177,19 @@ func (rs *requests) cut(keep record.Index) {
 	}
 }
 
-func (rs *requests) sorted() []*requester {
+func (rs *IDs) sorted() []*requester {
 	return slices.SortedFunc(maps.Values(rs.byID), func(a, b *requester) int { return cmp.Compare(a.id, b.id) })
 }
 
 // at returns the table as of a record at or after the saved point.
-func (rs *requests) at(i record.Index) (all []record.Requester) {
+func (rs *IDs) at(i record.Index) (all []record.Requester) {
 	for _, q := range rs.sorted() {
 		if q.opened > i || q.expired != 0 && q.expired <= i {
 			continue
 		}
 		stored := record.Requester{ID: q.id, User: q.user, UsedMs: q.usedMs, First: q.first}
 		for _, r := range q.replies[:q.through(i)] {
-			stored.Replies, stored.TimesMs = append(stored.Replies, r.text), append(stored.TimesMs, r.timeMs)
+			stored.Replies, stored.TimesMs = append(stored.Replies, r.Text), append(stored.TimesMs, r.timeMs)
 		}
 		all = append(all, stored)
 	}
@@ -197,14 +197,14 @@ func (rs *requests) at(i record.Index) (all []record.Requester) {
 }
 
 // reset replaces the table by a snapshot's.
-func (rs *requests) reset(all []record.Requester) {
+func (rs *IDs) reset(all []record.Requester) {
 	rs.memory.Add(-rs.counted)
 	rs.ids.Add(-int64(len(rs.byID)))
-	*rs = requests{memory: rs.memory, ids: rs.ids}
+	*rs = IDs{memory: rs.memory, ids: rs.ids}
 	for _, stored := range all {
 		q := &requester{id: stored.ID, user: stored.User, usedMs: stored.UsedMs, first: stored.First}
 		for i, text := range stored.Replies {
-			q.replies = append(q.replies, reply{timeMs: stored.TimesMs[i], text: text})
+			q.replies = append(q.replies, Reply{timeMs: stored.TimesMs[i], Text: text})
 		}
 		rs.add(q)
 	}
@@ -212,10 +212,10 @@ func (rs *requests) reset(all []record.Requester) {
 
 // locate tells a snapshot's replies which records they came from, where those have mail. A write that is sent again
 // must wait for that too.
-func (rs *requests) locate(parcels []record.Parcel) {
+func (rs *IDs) locate(parcels []record.Parcel) {
 	for _, p := range parcels {
 		if q := rs.find(p.ID); q != nil && q.first <= p.Number && p.Number < q.next() {
-			q.replies[p.Number-q.first].index = p.Index
+			q.replies[p.Number-q.first].Index = p.Index
 		}
 	}
 }

@@ -1,0 +1,80 @@
+package tables
+
+import "example.com/baton/internal/storage/record"
+
+// Numbered names one write.
+type Numbered struct {
+	User   string
+	ID     record.RequestID
+	Number uint64
+	Floor  uint64 // the id's lowest number that the client has no answer for
+	// Harmless says that its user cannot write. Running it twice then does no harm, so no reply is stored.
+	Harmless bool
+	Empty    bool // it has no commands
+	// Counts says that its reply is to get the homes' counts of its mail, so a repeat has a receipt even once that is posted.
+	Counts bool
+}
+
+// Turn says what becomes of a numbered write.
+type Turn uint8
+
+// The turns.
+const (
+	Runs      Turn = iota // its number is the next
+	RunsAgain             // it is Harmless, and runs with no outcome
+	Repeated              // its number has been used, and it gets that reply, which is empty if it was skipped
+	Gone                  // its id is unknown, or the partition has lost writes that were answered
+	OutOfTurn             // an earlier number has yet to run, or it is below a floor
+)
+
+// TurnOf looks a numbered write up. The reply is that of one which is Repeated.
+func (rs *IDs) TurnOf(n *Numbered) (Turn, *Reply) {
+	q := rs.find(n.ID)
+	gone := q == nil || q.expired != 0 || q.user != n.User || n.Floor > q.next()
+	switch {
+	case n.Harmless && ((q == nil || q.expired != 0) && !n.Empty || !gone && n.Number < q.next() && (n.Number < q.first || q.replies[n.Number-q.first].Text == "")):
+		return RunsAgain, nil
+	case gone, n.Floor <= n.Number && n.Number < q.first && len(q.replies) > 0 && q.replies[0].Text == "":
+		// The second is a request from while its user could not write. It was forgotten before its client had the answer.
+		return Gone, nil
+	case n.Number < max(q.first, n.Floor) || n.Number > q.next() || n.Number-n.Floor >= record.Window:
+		return OutOfTurn, nil
+	case n.Number < q.next():
+		return Repeated, &q.replies[n.Number-q.first]
+	}
+	return Runs, nil
+}
+
+// FreedBytes is the size of the stored replies that the floor of a write which Runs will free.
+func (rs *IDs) FreedBytes(n *Numbered, saved record.Index) (bytes int) {
+	q := rs.find(n.ID)
+	for _, r := range q.replies[:q.below(n.Floor, saved)] {
+		bytes += len(r.Text)
+	}
+	return bytes
+}
+
+// Next returns an id's next number, or 0 if the table does not have the id.
+func (rs *IDs) Next(id record.RequestID) uint64 {
+	if q := rs.find(id); q != nil {
+		return q.next()
+	}
+	return 0
+}
+
+// RepliesFrom returns the replies from a write's floor on, and whether its id has them all.
+func (rs *IDs) RepliesFrom(n *Numbered) (_ []Reply, kept bool) {
+	q := rs.find(n.ID)
+	if q == nil || q.expired != 0 || q.user != n.User || n.Floor < q.first || n.Floor > min(q.next(), n.Number) {
+		return nil, false
+	}
+	return q.replies[n.Floor-q.first:], true
+}
+
+// LowestFloor returns the lowest floor that a write can have, so that it frees the fewest replies. That is 0 for an unknown id.
+func (rs *IDs) LowestFloor(n *Numbered) uint64 {
+	if q := rs.find(n.ID); q != nil {
+		return max(q.first+record.Window, n.Number+1) - record.Window
+	}
+	return 0
+}
