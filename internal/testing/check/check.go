@@ -4,8 +4,8 @@
 // It sorts the calls by partition (sort.go), and holds one partition at a time.
 // There it works in three passes. The first follows each stream alone (stream.go).
 // The second merges all streams into one history for each partition, and
-// replays it (history.go). The third asks Porcupine for an order of each
-// group's commands that gives both the replies and that history (linear.go).
+// replays it (history.go). The third looks for an order of each group's commands
+// that gives both the replies and that history (linear.go): first by a scout, then with Porcupine.
 // Calls that cross groups are then judged as wholes (crossing.go).
 package check
 

@@ -3,7 +3,6 @@ package check
 import (
 	"cmp"
 	"slices"
-	"strings"
 )
 
 // In a gap no stream says which writes in doubt took effect, so the search may try every order of every subset of them.
@@ -32,16 +31,6 @@ func (p *partition) shownDoubts(calls []*call) map[*call]int64 {
 		}
 	}
 	return shown
-}
-
-// streams reports that a step outside the gaps brings a mark in. Its write may fit an earlier gap too, where an expiry
-// or a pop would hide it, and the search would learn of that mistake only at the step.
-func (m groupModel) streams(mark string) bool {
-	holds := func(e entry) bool {
-		return slices.ContainsFunc(e.items, func(item string) bool { return strings.Contains(item, mark) })
-	}
-	i := slices.IndexFunc(m.guide, func(s step) bool { return slices.ContainsFunc(s.after, holds) })
-	return i >= 0 && !m.guide[i].gap
 }
 
 // cell is one member of a hash or set, or else a whole key.

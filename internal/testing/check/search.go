@@ -1,6 +1,7 @@
 package check
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -67,6 +68,35 @@ func (s *search[S, O]) history() []porcupine.Operation {
 
 func (s *search[S, O]) run(timeout time.Duration) porcupine.CheckResult {
 	return porcupine.CheckOperationsTimeout(s.model(), s.history(), timeout)
+}
+
+// accepts reports whether an order is valid: it has each operation once at most, and all that surely took effect; none
+// comes before one that had taken effect when it was sent; and the model allows it.
+func (s *search[S, O]) accepts(order []O) bool {
+	left := map[any]porcupine.Operation{}
+	for _, o := range s.operations {
+		left[o.Input] = o
+	}
+	model, lastSent := s.model(), int64(math.MinInt64)
+	state := model.Init()
+	for _, op := range order {
+		o, ok := left[op]
+		if !ok || o.Return < lastSent {
+			return false
+		}
+		if ok, state = model.Step(state, op, nil); !ok {
+			return false
+		}
+		delete(left, op)
+		lastSent = max(lastSent, o.Call)
+	}
+	for _, o := range left {
+		if o.Return < forever {
+			return false
+		}
+	}
+	ends, _ := model.Step(state, closing{}, nil)
+	return ends
 }
 
 // explain returns the longest order that a failed search found, a state that

@@ -1,0 +1,221 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+)
+
+// moves tells a scout which calls may come next, and how likely each is.
+//
+// The likeliest order puts each write as late as it can be, and each read as early. So the call to place is the one that was
+// answered first, and the only others worth a try are those that may have to precede it: earlier ones of its connection,
+// those on its keys, and so on from them. Calls on other keys can wait, which spares the search their interleavings.
+type moves struct {
+	search *search[groupState, *operation]
+	guide  []step
+	lanes  [][]*operation
+	facts  []facts // by operation's number
+	needs  needs
+}
+
+// facts is what moves keeps of an operation.
+type facts struct {
+	reads, writes uint64 // a bit for each key; many keys share bits
+	index         int    // in its lane
+	by            int64  // when it had surely taken effect or lost its turn, or forever
+	exact         bool   // if it changes nothing, its reply says so
+}
+
+type move struct {
+	op    *operation
+	state groupState
+	cost  int
+}
+
+// What a move costs, if it is not the likeliest.
+const (
+	otherCost    = 1
+	doubtCost    = 2 // a write in doubt that nobody saw, which is seldom needed
+	staleCost    = 2 // more, if its client had given up before the call that is due was sent
+	unlikelyCost = 4
+)
+
+func newMoves(guide []step, s *search[groupState, *operation]) *moves {
+	m := &moves{search: s, guide: guide, lanes: make([][]*operation, len(s.start.lanes)), facts: make([]facts, len(s.operations)+1), needs: newNeeds(guide)}
+	bits := map[string]uint64{}
+	for _, o := range s.operations {
+		op := o.Input.(*operation)
+		f := facts{index: len(m.lanes[op.lane]), by: op.latest, exact: op.args()[0] != "WATCH"}
+		_, replies := plainCommands(op.call)
+		for _, args := range op.Commands {
+			_, writes, _ := describe(args)
+			for _, key := range keysOf(args) {
+				bits[key] = cmp.Or(bits[key], 1<<(len(bits)%64))
+				if f.reads |= bits[key]; writes {
+					f.writes |= bits[key]
+				}
+			}
+		}
+		f.exact = f.exact && !op.inDoubt && (f.writes == 0 || !slices.Contains(replies, any(anyReply{})))
+		m.lanes[op.lane], m.facts[op.number] = append(m.lanes[op.lane], op), f
+		m.needs.add(op)
+	}
+	for _, lane := range m.lanes {
+		for i := len(lane) - 2; i >= 0; i-- {
+			f := &m.facts[lane[i].number]
+			f.by = min(f.by, m.facts[lane[i+1].number].by)
+		}
+	}
+	return m
+}
+
+// left returns the operations of a lane that may still take effect.
+func (m *moves) left(s groupState, lane int) []*operation {
+	if last := s.lanes[lane].last; last != 0 {
+		return m.lanes[lane][m.facts[last].index+1:]
+	}
+	return m.lanes[lane]
+}
+
+func (op *operation) optional() bool { return op.latest == forever }
+
+// due returns the operation that must take effect soonest, or nil if none has to.
+func (m *moves) due(s groupState) *operation {
+	var first []*operation
+	by := int64(forever)
+	for lane := range m.lanes {
+		if left := m.left(s, lane); len(left) > 0 && m.facts[left[0].number].by < by {
+			first, by = left, m.facts[left[0].number].by
+		}
+	}
+	if first == nil {
+		return nil
+	}
+	return first[slices.IndexFunc(first, func(op *operation) bool { return !op.optional() })]
+}
+
+func (m *moves) complete(s groupState) bool { return m.due(s) == nil && m.search.done(s) }
+
+// waiting returns the operations that were sent in time to precede the one that is due. Those that are ready have no
+// operation before them in their lane that has to take effect.
+func (m *moves) waiting(s groupState, due *operation) (ready, all []*operation) {
+	by := int64(forever)
+	if due != nil {
+		by = m.facts[due.number].by
+	}
+	for lane := range m.lanes {
+		blocked := false
+		for _, op := range m.left(s, lane) {
+			if op.sent > by {
+				break
+			}
+			if all = append(all, op); !blocked {
+				ready = append(ready, op)
+			}
+			blocked = blocked || !op.optional()
+		}
+	}
+	return ready, all
+}
+
+// likely returns the moves that bear on the call that is due, and all the operations that it tried, or nil if no other can help.
+func (m *moves) likely(s groupState) (next []move, tried []*operation) {
+	due := m.due(s)
+	ready, all := m.waiting(s, due)
+	steps := make([][]groupState, len(ready))
+	for i, op := range ready {
+		if !m.facts[op.number].exact || s.lanes[op.lane].last != op.previous {
+			continue
+		}
+		// A call that fits now and changes nothing may as well come now.
+		steps[i] = m.steps(s, op)
+		if j := slices.IndexFunc(steps[i], s.unchangedIn); j >= 0 && !op.writesTo(s.keys) {
+			return []move{{op: op, state: steps[i][j]}}, nil
+		}
+	}
+	tried = ready
+	if due != nil && m.guide[s.next].gap {
+		tried = []*operation{due}
+	}
+	include := func(op *operation) {
+		if !slices.Contains(tried, op) {
+			tried = append(tried, op)
+		}
+	}
+	for n := 0; n < len(tried); n++ {
+		op := tried[n]
+		i := slices.Index(ready, op)
+		for _, other := range ready {
+			if other.lane == op.lane && other.number < op.number {
+				include(other)
+			}
+		}
+		if i < 0 {
+			continue
+		}
+		if steps[i] == nil {
+			steps[i] = m.steps(s, op)
+		}
+		for _, state := range steps[i] {
+			next = append(next, move{op: op, state: state})
+		}
+		for _, other := range all {
+			if f, g := m.facts[op.number], m.facts[other.number]; m.guide[s.next].gap && other.lane != op.lane && (f.reads&g.writes != 0 || f.writes&g.reads != 0) {
+				include(other)
+			}
+		}
+	}
+	if !slices.ContainsFunc(ready, func(op *operation) bool { return !slices.Contains(tried, op) }) {
+		tried = nil
+	}
+	return m.priced(next, due), tried
+}
+
+// unlikely returns the other moves. A gap's end may need them, since its snapshot has all keys.
+func (m *moves) unlikely(s groupState, tried []*operation) (next []move) {
+	due := m.due(s)
+	ready, _ := m.waiting(s, due)
+	for _, op := range ready {
+		if !slices.Contains(tried, op) {
+			for _, state := range m.steps(s, op) {
+				next = append(next, move{op: op, state: state})
+			}
+		}
+	}
+	return m.priced(next, due)
+}
+
+// writesTo is also true of a write that leaves the keys as they were, since a stream may have a step for it.
+func (op *operation) writesTo(keys keyspace) bool {
+	m := machine{keys: keys}
+	m.call(op.Commands)
+	return len(m.written) > 0
+}
+
+func (s groupState) unchangedIn(after groupState) bool {
+	return s.next == after.next && s.amid == after.amid && s.keys.equal(after.keys)
+}
+
+// steps returns the states that op leads to, but for those that are seen to lead nowhere. It is never nil.
+func (m *moves) steps(s groupState, op *operation) []groupState {
+	states := append([]groupState{}, m.search.step(s, op)...)
+	return slices.DeleteFunc(states, func(after groupState) bool { return m.needs.early(op, after) || m.needs.lost(s, after) })
+}
+
+// priced sorts moves, with the likeliest first.
+func (m *moves) priced(next []move, due *operation) []move {
+	for i, c := range next {
+		if c.op.optional() {
+			if next[i].cost = doubtCost; due != nil && c.op.got < due.sent {
+				next[i].cost += staleCost
+			}
+		}
+	}
+	slices.SortStableFunc(next, func(a, b move) int {
+		return cmp.Or(cmp.Compare(a.cost, b.cost), cmp.Compare(b.state.next, a.state.next), cmp.Compare(a.op.got, b.op.got))
+	})
+	for i := 1; i < len(next); i++ {
+		next[i].cost += otherCost
+	}
+	return next
+}
