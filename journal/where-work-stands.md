@@ -7,7 +7,6 @@ Delete each line when it is done.
 Mend these before anything else. The loads that fail are new, but they are fault tests, so they stay as they are.
 
 - **`TestSample`:** `sweeps` seed 5 gets no verdict, since the checker's search runs out of time, also on quiet cores. The planted bugs' control must also pass `sweeps` seeds 1 to 635 and `transactions` 1 to 172, which it is unlikely to: see the runs that fail under rushes, below. It was stopped before it ended.
-- **`TestANodeThatKeepsFreezingLosesItsRolesUnderOverload`:** fills end at about 5.5 s, and the refilled partitions then hand their actives back, each not serving for up to 0.7 s, past the limit of 6. Four of twelve seeds fail at e4f9a9eb too. Shunning the node for 4 s longer did not help, though it was not confirmed to take effect. Not tried: deferring hand-backs until its fills have ended.
 - **`baton-faults run --seed 1`** failed once, on cores that two runs shared: three `MGET`s of one long pipeline got `UNAVAILABLE` at the timeout (`P8 answered`), 3 s after a kill. Not traced.
 - **Time.** The simulated tests and the planted bugs took over 14 minutes, and the other jobs 17 more beside other work, against an aim of 18 for everything. The longest parts are the checker's searches, the planted bug `flush-passes-a-loan-of-new-keys`, which now needs 635 seeds, and two gateway tests of 6 and 8 minutes under the race detector.
 

@@ -53,7 +53,7 @@ func (f Flush) Finish(pieces []history.Piece) {
 	if c.applied < l.Saved {
 		c.apply()
 	}
-	l.Evict(c.applied)
+	l.Evict(c.evictable())
 }
 
 // ReadFailed tells the copy that an extent, or with nil its snapshot, could not be read. Its keys in

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/baton/internal/cluster/partmap"
@@ -266,7 +267,23 @@ func (c *Copy) ReadLog(epoch record.Epoch, from record.Index) (s files.Stretch, 
 	case from <= c.log.Floor().Index:
 		return s, ErrTrimmed
 	case from > c.log.Base.Index && from+liveRecords/8 > c.log.Last.Index:
+		c.lead.fillsEnd = min(cmp.Or(c.lead.fillsEnd, from), from)
 		return s, nil
 	}
 	return files.Stretch{Extent: c.log.Read(from, c.log.Last.Index, log.MaxChunkBytes), Saved: c.log.Saved}, nil
+}
+
+// evictable returns the last record that a checkpoint may free. The link sends only from memory, and takes over a round
+// trip after a fill has ended. So one checkpoint spares those records, or the copy would need another fill, and another.
+func (c *Copy) evictable() record.Index {
+	const mostSpared = 1 << 20
+	if c.lead == nil || c.lead.fillsEnd == 0 {
+		return c.applied
+	}
+	end := c.lead.fillsEnd
+	c.lead.fillsEnd = 0
+	if c.log.ChunkBytes > mostSpared || c.log.LargeBytes > 0 {
+		return c.applied
+	}
+	return min(c.applied, end-1)
 }

@@ -85,3 +85,32 @@ func TestARefillBeginsAgainAfterAForcedRecovery(t *testing.T) {
 		t.Errorf("a snapshot from before it was taken:\n%s", log)
 	}
 }
+
+func TestOneCheckpointSparesTheRecordsThatAFillHasLeftToTheLink(t *testing.T) {
+	p := newPair(t, 1, 1<<20)
+	checkpoint := func() {
+		for before := len(p.a.Keeper.Shelf.Segments()); len(p.a.Keeper.Shelf.Segments()) == before; {
+			p.write(p.a, 1)
+		}
+		must(0, p.world.Run(10*time.Millisecond))
+	}
+	p.write(p.a, 10)
+	c := p.a.Copies.Get(0)
+	from := c.Marks().Last
+	leftToLink := func() bool {
+		s, err := c.ReadLog(p.m.Entries[0].Epoch, from)
+		return err == nil && s.Empty()
+	}
+	if !leftToLink() {
+		t.Fatal("the last record is not in memory")
+	}
+	checkpoint()
+	if !leftToLink() {
+		t.Error("after one checkpoint the copy would need another fill")
+	}
+	checkpoint()
+	checkpoint()
+	if leftToLink() {
+		t.Error("the record is spared for ever")
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -60,13 +61,41 @@ func (ls *Links) enqueue(id partmap.NodeID, class scheduler.Class, add func(*sou
 	s := cmp.Or(ls.sources[id], &source{id: id})
 	ls.sources[id] = s
 	add(s)
-	start := ls.mayFill(s, class)
-	if start {
-		s.fillers, ls.fillers = s.fillers+1, ls.fillers+1
+	var f *filler
+	if ls.mayFill(s, class) {
+		f = ls.newFiller(s)
 	}
 	ls.mu.Unlock()
-	if start {
-		ls.host.Go((&filler{Links: ls, source: s, turn: hugeTurn{links: ls, all: &ls.hugeIn}}).run)
+	if f != nil {
+		ls.host.Go(f.run)
+	}
+}
+
+func (ls *Links) newFiller(s *source) *filler {
+	s.fillers, ls.fillers = s.fillers+1, ls.fillers+1
+	return &filler{Links: ls, source: s, turn: hugeTurn{links: ls, all: &ls.hugeIn}}
+}
+
+// passOnPlace gives the place of a filler that has ended to the source with the most work for each filler. The first
+// sources to have work take most places, so the last would otherwise do all of theirs with one.
+func (ls *Links) passOnPlace() {
+	ls.mu.Lock()
+	var neediest *source
+	most := 0.0
+	for _, id := range slices.Sorted(maps.Keys(ls.sources)) {
+		s := ls.sources[id]
+		need := float64(len(s.fills)+len(s.older)) / float64(max(s.fillers, 1))
+		if need > most && ls.mayFill(s, scheduler.Classes) {
+			neediest, most = s, need
+		}
+	}
+	var f *filler
+	if neediest != nil && !ls.stopped.Load() {
+		f = ls.newFiller(neediest)
+	}
+	ls.mu.Unlock()
+	if f != nil {
+		ls.host.Go(f.run)
 	}
 }
 
@@ -122,6 +151,7 @@ func (f *filler) take() (work func() error) {
 }
 
 func (f *filler) run() {
+	defer f.passOnPlace()
 	defer f.hangUp()
 	for work := f.take(); work != nil && !f.stopped.Load(); work = f.take() {
 		err := work()
