@@ -1,6 +1,6 @@
 package across
 
-// A partition's time is its active's steady clock, less a lag that a change of active leaves (partition/clock.go). So a
+// A partition's time is its active's steady clock, less a lag that a change of active leaves (replica/clock). So a
 // time that crosses to another partition must move by their difference, or a life could be cut short.
 
 import (

@@ -3,6 +3,7 @@ package exec
 import (
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/replica/waits"
 	"example.com/baton/internal/storage/store"
 )
 
@@ -22,13 +23,13 @@ func (x *Executor) awaitElement(t *partition.Txn) (v partition.Verdict, runs boo
 	p := x.Op.Pop
 	prospect, late := t.Await(&p.Waiter), x.Request.Now >= p.Until
 	until := p.Until
-	if prospect == partition.ItsTurn && x.Request.Now < p.NotBefore {
-		prospect, until = partition.Behind, min(until, p.NotBefore)
+	if prospect == waits.ItsTurn && x.Request.Now < p.NotBefore {
+		prospect, until = waits.Behind, min(until, p.NotBefore)
 	}
-	if prospect == partition.ItsTurn || prospect == partition.OnLoan || prospect == partition.Behind && late {
+	if prospect == waits.ItsTurn || prospect == waits.OnLoan || prospect == waits.Behind && late {
 		return v, true
 	}
-	if p.Arrive != nil && prospect != partition.ItsTurn && !t.Refused {
+	if p.Arrive != nil && prospect != waits.ItsTurn && !t.Refused {
 		p.Arrive(t.Tx)
 		p.Arrive = nil
 	}

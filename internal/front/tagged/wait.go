@@ -10,6 +10,7 @@ import (
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/replica/admit"
 	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/replica/waits"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/timeline"
 )
@@ -53,7 +54,7 @@ func (tr *track) wait(args [][]byte) (done bool) {
 	if !ok {
 		return true
 	}
-	w := &linkWaiter{Waiter: partition.Waiter{Remote: true}, track: tr, tag: tag}
+	w := &linkWaiter{Waiter: partition.Waiter{Waiter: waits.Waiter{Remote: true}}, track: tr, tag: tag}
 	w.task = tr.Worker.NewTask(w.run)
 	w.Keys, w.Type, w.Wants, w.Arrived, w.Waker = exec.OwnArgs(keys), typ, wants, tr.Op.Since.Add(-tr.header.Waited), w.task
 	if v := tr.LookAtKeys(t, tr.copy, named.slot, len(w.Keys)); v.Outcome != partition.Go {
@@ -63,10 +64,10 @@ func (tr *track) wait(args [][]byte) (done bool) {
 	resolves := timeline.Unresolved(wants)
 	start, prospect := len(tr.Out.Buf), t.Await(&w.Waiter)
 	_ = t.Commit(false, &g)
-	if prospect == partition.OnLoan { // which it now waits for, as any command does
+	if prospect == waits.OnLoan { // which it now waits for, as any command does
 		return tr.wait(args)
 	}
-	if prospect == partition.Nothing {
+	if prospect == waits.Nothing {
 		tr.Out.Buf = append(tr.Out.Buf, once.Empty...)
 	}
 	for i := 0; resolves && i < len(wants); i++ {
@@ -93,14 +94,14 @@ func awaitedType(name []byte) record.Type {
 func (w *linkWaiter) run() {
 	tr := w.track
 	switch now := tr.link.x.Host.Now(); {
-	case w.ended || w.State() == partition.Waiting:
-	case w.State() == partition.Dismissed:
+	case w.ended || w.State() == waits.Waiting:
+	case w.State() == waits.Dismissed:
 		w.dismiss()
 	case w.calledAt == 0 && now < w.NotBefore:
 		w.early = true
 		w.task.RunBy(w.NotBefore)
 	case w.early:
-		if w.early = false; w.StillCalled() || w.State() != partition.Waiting {
+		if w.early = false; w.StillCalled() || w.State() != waits.Waiting {
 			w.run()
 		}
 	case w.calledAt == 0 && !w.servesStill(now):

@@ -30,6 +30,7 @@ import (
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/replica/upkeep"
 	"example.com/baton/internal/storage/history"
 )
 
@@ -111,7 +112,7 @@ func (k *Keeper) trimOld() {
 	for _, segment := range k.Shelf.Segments() {
 		age, wanted := k.ageOf(&segment)
 		if (!wanted || k.Env.HistoryAge.Due(age)) && !k.stopped.Load() {
-			k.remove(segment, Age, partition.Unread|partition.Filling)
+			k.remove(segment, Age, upkeep.Unread|upkeep.Filling)
 		}
 	}
 }
@@ -122,7 +123,7 @@ func (k *Keeper) overdue() bool {
 	if limit == 0 {
 		return false
 	}
-	if sinceMs := k.unflushedMs.Load(); sinceMs != 0 && partition.AgeAt(sinceMs, k.NowMs()) > limit {
+	if sinceMs := k.unflushedMs.Load(); sinceMs != 0 && upkeep.AgeAt(sinceMs, k.NowMs()) > limit {
 		return true
 	}
 	return slices.ContainsFunc(k.Shelf.Segments(), func(s history.Segment) bool {

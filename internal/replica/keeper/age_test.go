@@ -6,12 +6,13 @@ import (
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/replica/upkeep"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
 )
 
 func TestAFetchedSegmentSpansOneStepFromItsNewestRecord(t *testing.T) {
-	k := Keeper{Config: Config{Env: &partition.Env{HistoryAge: partition.Age(8 * time.Second)}}}
+	k := Keeper{Config: Config{Env: &partition.Env{HistoryAge: upkeep.Age(8 * time.Second)}}}
 	draft := func(timesMs ...int64) (d history.Draft) {
 		var run record.Run
 		for _, ms := range timesMs {
@@ -37,7 +38,7 @@ func TestThePiecesOfARemovedCopyAreDatedByTheirNeighbours(t *testing.T) {
 	defer r.close()
 	r.boot(false)
 	k := r.keeper
-	k.Env.HistoryAge, k.NowMs = partition.Age(8*time.Second), func() int64 { return nowMs }
+	k.Env.HistoryAge, k.NowMs = upkeep.Age(8*time.Second), func() int64 { return nowMs }
 	r.actives[0].writeSaved(k, 1)
 	tick := partition.Tick{Now: k.Host.Now(), NowMs: nowMs, Map: (&partmap.Map{Settings: k.Env.Settings}).Blank(), Doubted: func(partmap.NodeID) bool { return false }}
 	for p := range record.PartitionID(3) {

@@ -12,14 +12,16 @@ import (
 	"slices"
 	"time"
 
+	"example.com/baton/internal/replica/clock"
 	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/replica/upkeep"
 	"example.com/baton/internal/storage/history"
 )
 
 // ageIn returns the age of one of a copy's times, or 0 while the copy cannot tell.
 func (k *Keeper) ageIn(c *partition.Copy, timeMs int64) time.Duration {
 	nowMs, _ := c.Present(k.Host.Now())
-	return partition.AgeAt(timeMs, nowMs)
+	return upkeep.AgeAt(timeMs, nowMs)
 }
 
 // ageOf returns the age of a segment's oldest record. It reports false if the segment is nobody's history.
@@ -30,10 +32,10 @@ func (k *Keeper) ageOf(s *history.Segment) (age time.Duration, wanted bool) {
 	now, removedMs := k.Host.Now(), int64(math.MaxInt64)
 	for _, oldest := range s.Oldest {
 		nowMs, dating := k.Copies.Get(oldest.Partition).Present(now)
-		if dating == partition.Vacant {
+		if dating == clock.Vacant {
 			removedMs = min(removedMs, oldest.TimeMs)
 		} else {
-			age, wanted = max(age, partition.AgeAt(oldest.TimeMs, nowMs)), true
+			age, wanted = max(age, upkeep.AgeAt(oldest.TimeMs, nowMs)), true
 		}
 	}
 	switch {
@@ -42,7 +44,7 @@ func (k *Keeper) ageOf(s *history.Segment) (age time.Duration, wanted bool) {
 	case s.Span != 0 && s.Span <= k.Env.HistoryAge.Step():
 		return age + s.Span/2, wanted
 	}
-	return max(age, partition.AgeAt(removedMs, k.NowMs())), wanted
+	return max(age, upkeep.AgeAt(removedMs, k.NowMs())), wanted
 }
 
 // segmentSpan is what a new segment says of the distance between its records' ages.

@@ -18,6 +18,7 @@ import (
 	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/replica/admit"
 	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/replica/upkeep"
 	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
@@ -127,7 +128,7 @@ func (r *rig) work(steps int) {
 	repeat(4*time.Millisecond, idle, func() { check(k.checkpoint()) })
 	repeat(6*time.Millisecond, idle, func() {
 		if segments := k.Shelf.Segments(); len(segments) > 2 && !r.keepsAll {
-			k.remove(segments[0], SetBudget, partition.Unread)
+			k.remove(segments[0], SetBudget, upkeep.Unread)
 		} else {
 			k.trySnapshot(k.Copies.Get(record.PartitionID(dice.IntN(2))))
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/replica/upkeep"
 	"example.com/baton/internal/storage/frame"
 	"example.com/baton/internal/storage/record"
 )
@@ -52,7 +53,7 @@ func TestCheckpointsAndPowerCutsWhileCopiesLoadLoseNothing(t *testing.T) {
 }
 
 func TestAJournalThatSpansTooLongForOneSegmentIsNotCarried(t *testing.T) {
-	k := &Keeper{Config: Config{Env: &partition.Env{HistoryAge: partition.Age(8 * time.Second)}}}
+	k := &Keeper{Config: Config{Env: &partition.Env{HistoryAge: upkeep.Age(8 * time.Second)}}}
 	at := func(ms int64) frame.Entry {
 		return frame.Entry{Run: record.Run(record.Finish(record.Start(nil), record.KindChanges, 0, ms))}
 	}

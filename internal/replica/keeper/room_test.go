@@ -7,7 +7,7 @@ import (
 
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/admit"
-	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/replica/upkeep"
 )
 
 func TestACheckpointLeavesTheRoomThatATrimNeeds(t *testing.T) {
@@ -63,7 +63,7 @@ func TestADeleteThatAFullDiskKeepsInTheJournalBecomesOverdue(t *testing.T) {
 	defer r.close()
 	r.boot(false)
 	k, disk := r.keeper, r.machine.Disk()
-	k.Env.HistoryAge, disk.Capacity = partition.Age(10*time.Second), disk.Used()
+	k.Env.HistoryAge, disk.Capacity = upkeep.Age(10*time.Second), disk.Used()
 	k.NowMs = func() int64 { return 1 + r.world.Now().Milliseconds() }
 	r.actives[0].writeSaved(k, 1)
 	k.Host.Go(k.runCheckpoints)

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/platform/host"
-	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/replica/upkeep"
 )
 
 func TestTheSpareRoomKeepsNoStrayBytes(t *testing.T) {
@@ -16,7 +16,7 @@ func TestTheSpareRoomKeepsNoStrayBytes(t *testing.T) {
 	defer r.close()
 	r.boot(false)
 	k := r.keeper
-	k.Env.HistoryAge, k.NowMs = partition.Age(10*time.Second), func() int64 { return 1 + r.world.Now().Milliseconds() }
+	k.Env.HistoryAge, k.NowMs = upkeep.Age(10*time.Second), func() int64 { return 1 + r.world.Now().Milliseconds() }
 	k.Host.Go(k.runUpkeep)
 	check(r.world.Run(2 * time.Second))
 	disk := r.machine.Process().Disk()

@@ -157,10 +157,10 @@ func (t *Txn) announce(r record.Record) {
 			l.writes[slot&(len(l.writes)-1)] = c.applied
 		}
 	}
-	if len(l.watches) > 0 {
-		l.touchWatches(r, c.applied)
+	if !l.watches.Empty() {
+		l.watches.Touch(r, c.applied)
 	}
-	if len(l.waitQueues) > 0 {
-		c.callWaiters(r)
+	if !l.waiters.Empty() {
+		c.wakes = l.waiters.Call(r, c.data, c.wakes)
 	}
 }

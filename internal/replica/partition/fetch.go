@@ -15,14 +15,15 @@ type Fetch struct {
 	Urgent bool
 }
 
-func (c *Copy) sources(m *partmap.Map) files.Sources {
-	return files.Sources{Map: m, Partition: c.id, Self: c.env.Self.Node}
-}
-
 func (c *Copy) tickHistory(t *Tick, d *Duties) {
-	f, l, from := &c.files, &c.log, c.sources(t.Map)
-	c.holdOlder(t.Map)
-	c.noteNeed(t.Now)
+	v := c.upkeep()
+	f, l, from := v.Files, v.Log, v.Sources(t.Map)
+	if moved := v.HoldOlder(t.Map, c.env.HoldHistory); moved {
+		c.historyMoved()
+	}
+	if moved := v.NoteNeed(t.Now); moved {
+		c.historyMoved()
+	}
 	// A map that is older than the epoch which the copy follows may not name the nodes that have its history.
 	if c.lacksHistory() && c.maySearch() && t.Map.Entries[c.id].Epoch >= c.seal {
 		if over := f.SearchIsOver(l, from, t.Now); over {
@@ -56,7 +57,7 @@ func (c *Copy) askNext(m *partmap.Map) *Fetch {
 	if !c.maySearch() {
 		return nil
 	}
-	next := c.files.AskNext(&c.log, c.sources(m))
+	next := c.files.AskNext(&c.log, c.upkeep().Sources(m))
 	if next == nil {
 		return nil
 	}

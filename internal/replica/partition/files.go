@@ -3,7 +3,6 @@ package partition
 import (
 	"fmt"
 
-	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
@@ -11,18 +10,13 @@ import (
 
 var errMissingSnapshot = fmt.Errorf("%w: the snapshot is missing", blockfile.ErrCorrupt)
 
-// upkeep is what a copy's role and keys have to do with its files. It ends when they are replaced.
-type upkeep struct {
+// care is what a copy's keys have to do with its files. It ends when they are replaced.
+type care struct {
 	snapshotting *Snapshotting
 	// misfit is the record after the last run that could not all be applied, or 0 (unfit.go).
 	misfit record.Index
 	// revoked says that the last refill lost its fresh snapshot.
 	revoked bool
-	// catchingUp says that the copy is being filled, and that no member needs its history.
-	catchingUp bool
-	// The state of outdated, for the limit on age.
-	outdated     bool
-	leftBehindAt host.Instant
 }
 
 // Flush is one copy's part in a checkpoint.

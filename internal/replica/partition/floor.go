@@ -8,6 +8,7 @@ import (
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/format"
+	"example.com/baton/internal/replica/upkeep"
 )
 
 // turnsTime is for how long an epoch's floors carry the latest turns. That is many rounds, so one may be lost.
@@ -33,7 +34,7 @@ func (c *Copy) tickFloor(t *Tick) {
 
 func (c *Copy) latestTurns() (turns []partmap.Turn) {
 	all := c.log.Branches
-	for k := len(all) - 1; k > 0 && k >= len(all)-toldBranches && len(turns) < partmap.KeptTurns; k-- {
+	for k := len(all) - 1; k > 0 && k >= len(all)-upkeep.ToldBranches && len(turns) < partmap.KeptTurns; k-- {
 		if b := all[k]; b.Boot != all[k-1].Boot {
 			turns = append(turns, partmap.Turn{Epoch: b.ID.Epoch(), Index: b.Index, Seq: b.Seq})
 		}

@@ -45,8 +45,8 @@ func (c *Copy) hasSnapshotToSend() bool {
 // instead. It blocks. End it with Close.
 func (c *Copy) StartFresh(epoch record.Epoch) *Fresh {
 	c.lock()
-	worthwhile := c.outgrewSnapshot() && !c.upkeep.revoked
-	c.upkeep.revoked = false
+	worthwhile := c.outgrewSnapshot() && !c.care.revoked
+	c.care.revoked = false
 	c.unlock()
 	if !worthwhile {
 		return nil
@@ -67,7 +67,7 @@ func (c *Copy) StartFresh(epoch record.Epoch) *Fresh {
 
 func (c *Copy) mayStartFresh(epoch record.Epoch) bool {
 	l := c.leads(epoch)
-	return l != nil && !c.unfit() && l.full == admit.None && c.upkeep.snapshotting == nil
+	return l != nil && !c.unfit() && l.full == admit.None && c.care.snapshotting == nil
 }
 
 // Next returns some changes, valid until the next call, or io.EOF.
@@ -114,12 +114,12 @@ func (f *Fresh) Close() { f.Snapshotting.Close(false) }
 
 // maySnapshot reports that no snapshot is being taken, unless it is one that gives way.
 func (c *Copy) maySnapshot() bool {
-	return c.upkeep.snapshotting == nil || c.upkeep.snapshotting.revocable
+	return c.care.snapshotting == nil || c.care.snapshotting.revocable
 }
 
 // revokeFresh ends a fresh snapshot, if there is one and the keys are not lent.
 func (c *Copy) revokeFresh() {
-	f := &c.upkeep
+	f := &c.care
 	if s := f.snapshotting; s != nil && s.revocable && !c.keysLent() {
 		s.keys.Close()
 		s.spoiled, f.snapshotting, f.revoked = true, nil, true

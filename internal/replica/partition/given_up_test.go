@@ -6,6 +6,7 @@ import (
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/replica/admit"
 	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/replica/waits"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -15,13 +16,13 @@ func TestAnActiveThatIsCutOffWhileItResumesDismissesItsWaiters(t *testing.T) {
 	a.learn()
 	a.tick()
 	woken, txn := new(bell), new(partition.Txn)
-	pop := &partition.Waiter{Keys: [][]byte{[]byte("jobs")}, Type: record.List, Waker: woken}
+	pop := &partition.Waiter{Waiter: waits.Waiter{Keys: [][]byte{[]byte("jobs")}, Type: record.List, Waker: woken}}
 	want(t, "beginning", a.Begin(txn, 0, admit.Read, a.request(new(bell))).Outcome, partition.Go)
 	txn.Await(pop)
 	txn.Abort(false)
 	k.wait(partition.ParkTime)
 	a.tick()
-	want(t, "the waiter", pop.State(), partition.Dismissed)
+	want(t, "the waiter", pop.State(), waits.Dismissed)
 	want(t, "it is woken", woken.rung > 0, true)
 }
 

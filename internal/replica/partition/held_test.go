@@ -6,6 +6,7 @@ import (
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/files"
+	"example.com/baton/internal/replica/upkeep"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
 )
@@ -32,10 +33,10 @@ func TestHeldHistoryIsAwaitedUntilItsSilentNodeIsRemoved(t *testing.T) {
 func TestHeldHistoryThatACopyHadTrimmedIsFetchedBack(t *testing.T) {
 	c, m := seeker(piece(1, 1, 10), piece(2, 11, 20))
 	c.log.Branches = append(c.log.Branches, record.Branch{ID: 2, Index: 9, Seq: 8})
-	c.Trim(1, Free)
+	c.Trim(1, upkeep.Free)
 	c.tables.Names.Reset([]record.Consumer{{Name: "n", Owner: 1, Branch: 1, Seq: 5}})
 	var d Duties
-	if c.tickHistory(&Tick{Map: m}, &d); len(d.FetchOld) != 1 || c.Holds(2) != Unread {
+	if c.tickHistory(&Tick{Map: m}, &d); len(d.FetchOld) != 1 || c.Holds(2) != upkeep.Unread {
 		t.Fatalf("it makes %d fetches, and has the hold %v on the later changes", len(d.FetchOld), c.Holds(2))
 	}
 	later := piece(3, 9, 10)
@@ -47,14 +48,15 @@ func TestHeldHistoryThatACopyHadTrimmedIsFetchedBack(t *testing.T) {
 }
 
 func TestACopyThatCatchesUpStillWantsTheHistoryThatItLetsGo(t *testing.T) {
-	c, _ := seeker(piece(1, 1, 10), piece(2, 11, 20))
+	c, m := seeker(piece(1, 1, 10), piece(2, 11, 20))
 	c.env.HoldHistory = true
 	c.tables.Names.Reset([]record.Consumer{{Name: "n", Owner: 1, Branch: 1, Seq: 5}})
-	if _, hold := c.Trim(1, UnreadBehind); hold != Unread {
+	if _, hold := c.Trim(1, upkeep.UnreadBehind); hold != upkeep.Unread {
 		t.Fatalf("a member has the hold %v", hold)
 	}
-	c.upkeep.catchingUp = true
-	if _, hold := c.Trim(1, UnreadBehind); hold != Free {
+	m.Entries[0].Pending = []partmap.NodeID{1}
+	c.upkeep().NoteRole(m, 0)
+	if _, hold := c.Trim(1, upkeep.UnreadBehind); hold != upkeep.Free {
 		t.Fatalf("it has the hold %v", hold)
 	}
 	if _, gone := (&Stream{copy: c, from: 5}).reach(0); gone || !c.lacksHistory() {
@@ -64,12 +66,12 @@ func TestACopyThatCatchesUpStillWantsTheHistoryThatItLetsGo(t *testing.T) {
 
 func TestHistoryThatNoNameIsOwedIsNeitherFetchedNorAwaited(t *testing.T) {
 	for name, test := range map[string]struct {
-		overruled Hold
+		overruled upkeep.Hold
 		consumer  record.Consumer
 	}{
-		"the disk or a set budget took it": {Unread, record.Consumer{Seq: 5}},
-		"the name has never read it":       {Free, record.Consumer{}},
-		"the name takes snapshots":         {Free, record.Consumer{Seq: 5, Filter: record.Filter{Resync: true}}},
+		"the disk or a set budget took it": {upkeep.Unread, record.Consumer{Seq: 5}},
+		"the name has never read it":       {upkeep.Free, record.Consumer{}},
+		"the name takes snapshots":         {upkeep.Free, record.Consumer{Seq: 5, Filter: record.Filter{Resync: true}}},
 	} {
 		c, m := seeker(piece(1, 1, 10), piece(2, 11, 20))
 		m.Node(3).Down = true

@@ -9,6 +9,7 @@ import (
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/replica/upkeep"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/testing/simhost"
@@ -28,8 +29,8 @@ func (n *node) trim(earlier ...history.Segment) {
 	last := n.checkpoint()
 	want(n.cluster, "taking a snapshot", n.keeper.Snapshot(n.Copy), nil)
 	for _, segment := range append(earlier, last) {
-		_, hold := n.Trim(segment.Number, partition.Unread)
-		want(n.cluster, "the hold on a segment", hold, partition.Free)
+		_, hold := n.Trim(segment.Number, upkeep.Unread)
+		want(n.cluster, "the hold on a segment", hold, upkeep.Free)
 		want(n.cluster, "removing it", errors.Join(n.disk().Sync(), n.keeper.Shelf.Remove(segment)), nil)
 	}
 }

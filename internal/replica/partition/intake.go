@@ -124,7 +124,7 @@ func (c *Copy) startIntake(in *Inlet, epoch record.Epoch, now host.Instant) *Int
 	}
 	c.endIntake()
 	c.follow, c.joined = &Intake{copy: c, epoch: epoch, inlet: in, began: now}, epoch
-	c.present.expectRecords()
+	c.present.ExpectRecords()
 	c.useLane(in.lane)
 	c.follow.list()
 	if c.entry.Epoch == epoch {

@@ -138,7 +138,7 @@ func (c *Copy) replay(e *frame.Entry, saved *record.Index) {
 
 // Distrust marks a copy that loaded well, but may lack its newest records. The caller then writes a snapshot, which
 // stores the mark. The copy keeps its history, but until it is a member again a recovery treats it as damaged.
-func (c *Copy) Distrust() { c.files.Damaged, c.upkeep.misfit = true, 0 }
+func (c *Copy) Distrust() { c.files.Damaged, c.care.misfit = true, 0 }
 
 // Salvage cuts a damaged copy back to what is known to be saved, and marks it as Distrust does. It starts a new
 // generation, so that once the caller has written a snapshot, the copy's older files are ignored.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.com/baton/internal/replica/log"
+	"example.com/baton/internal/replica/upkeep"
 	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
@@ -51,7 +52,7 @@ func TestLogAgreesWithASlice(t *testing.T) {
 			case 5:
 				if len(l.Pieces) > 0 && l.Pieces[0].Last <= l.Saved && dice.IntN(3) == 0 {
 					c.files.Base.Index = l.Saved
-					c.Trim(l.Pieces[0].Segment, Free)
+					c.Trim(l.Pieces[0].Segment, upkeep.Free)
 				}
 			default:
 				body := bytes.Repeat([]byte{byte(dice.Uint32())}, 1<<dice.IntN(12))

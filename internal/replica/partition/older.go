@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/format"
-	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/files"
 	"example.com/baton/internal/storage/record"
 )
@@ -15,19 +13,6 @@ import (
 func (c *Copy) lacksHistory() bool { return c.files.LacksHistory(&c.log) }
 
 func (c *Copy) trimPoint() record.Point { return c.files.TrimPoint(&c.log, false) }
-
-// noteNeed tells the search which name it is for, if any.
-func (c *Copy) noteNeed(now host.Instant) {
-	var need files.Need
-	for r := range c.tables.Names.Named {
-		if !r.Reset && c.files.Lacks(&c.log, r.Seq) && c.formatLevel() >= format.Level5 {
-			need = files.Need{Named: true, After: max(need.After, r.Seq)}
-		}
-	}
-	if moved := c.files.SetNeed(need, now); moved {
-		c.historyMoved()
-	}
-}
 
 // successor returns the member to which the active should hand over, if any. One that holds the history which a name
 // needs comes first, if this copy has no room for that.
@@ -39,34 +24,6 @@ func (c *Copy) successor(m *partmap.Map) (_ partmap.Member, holds, ok bool) {
 	}
 	to, ok := m.Successor(c.id)
 	return to, false, ok
-}
-
-// holdOlder looks after the changes that a name needs, and that this copy does not have.
-//
-// Each copy trims by itself, so a name may start, on the active, before what this one has trimmed. Once a commit shows
-// that, the copy forgets that it trimmed, and so fetches what the others have. And while a node that may have those changes is
-// silent, they do not count as gone, however long that lasts. The search ends all the same, so that it holds up no move.
-func (c *Copy) holdOlder(m *partmap.Map) {
-	needed := false
-	for r := range c.tables.Names.Named {
-		if c.owes(&r) {
-			lacked := c.files.Want(&c.log, r.Seq)
-			needed = needed || lacked
-		}
-	}
-	lacks := c.files.MaySearch(&c.log) && c.files.Bounds().Gone.Index < c.log.PiecesStart().Index
-	if moved := c.files.SetNeeded(needed, lacks, c.sources(m)); moved {
-		c.historyMoved()
-	}
-}
-
-// owes reports whether the changes after a name's position are worth any wait.
-func (c *Copy) owes(r *record.Consumer) bool {
-	if r.Reset || r.Seq < max(c.oldestBranchSeq(), c.files.Bounds().Gone.Seq) {
-		return false
-	}
-	// A name with Resync has said that a snapshot will do.
-	return c.env.HoldHistory || !r.Filter.Resync
 }
 
 // Bounds returns the copy's bounds, and whether there are any to store.
@@ -81,13 +38,6 @@ func (c *Copy) LoadBounds(b files.Bounds) {
 	c.lock()
 	defer c.unlock()
 	c.files.LoadBounds(&c.log, b)
-}
-
-func (c *Copy) oldestBranchSeq() record.Seq {
-	if len(c.log.Branches) == 0 {
-		return c.log.Last.Seq
-	}
-	return c.log.Branches[0].Seq
 }
 
 // LacksHistory reports whether the copy is still after older history.

@@ -7,6 +7,7 @@ import (
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/files"
+	"example.com/baton/internal/replica/upkeep"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
 )
@@ -51,7 +52,7 @@ func TestOlderHistoryIsTakenOnlyIfItMeetsThePieces(t *testing.T) {
 	for trimmed, want := range []string{"9:8-13 1:14-15 2:16-18 ", "2:16-18 ", ""} {
 		c, m := seeker(piece(1, 14, 15), piece(2, 16, 18))
 		f := c.askNext(m)
-		c.Trim(uint64(trimmed), Free)
+		c.Trim(uint64(trimmed), upkeep.Free)
 		if f.Finish([]history.Piece{piece(9, 8, 13)}, files.Supplied, m); spans(c.log.Pieces) != want {
 			t.Errorf("with %d segments trimmed, the pieces are %s, want %s", trimmed, spans(c.log.Pieces), want)
 		}
@@ -78,7 +79,7 @@ func TestOlderHistoryDoesNotMeetRecordsThatAreOnlyInMemory(t *testing.T) {
 		for _, p := range test.written {
 			c.log.Pieces, c.log.Flushed = append(c.log.Pieces, p), p.Last
 		}
-		c.Trim(uint64(test.trimmed), NeedSnapshot)
+		c.Trim(uint64(test.trimmed), upkeep.NeedSnapshot)
 		if f.Finish([]history.Piece{piece(9, 8, 13)}, files.Supplied, m); c.log.Floor().Index != test.floor {
 			t.Errorf("%s: the history starts after record %d, want %d", name, c.log.Floor().Index, test.floor)
 		}
@@ -156,11 +157,11 @@ func TestADonorThatIsDownIsStillWantedAfterItHasBeenWaitedFor(t *testing.T) {
 	for _, now := range []host.Instant{1, 1, 1 + host.Instant(files.SourcePatience), 1 + host.Instant(files.SourcePatience)} {
 		c.search(m, now, refuse)
 	}
-	if c.lacksHistory() || !c.files.MayStillAsk(&c.log, c.sources(m)) {
-		t.Errorf("it waits: %t; it would still ask: %t", c.lacksHistory(), c.files.MayStillAsk(&c.log, c.sources(m)))
+	if c.lacksHistory() || !c.files.MayStillAsk(&c.log, c.upkeep().Sources(m)) {
+		t.Errorf("it waits: %t; it would still ask: %t", c.lacksHistory(), c.files.MayStillAsk(&c.log, c.upkeep().Sources(m)))
 	}
 	m.Node(3).Down = false
-	if c.search(m, 2+host.Instant(files.SourcePatience), refuse); c.files.MayStillAsk(&c.log, c.sources(m)) {
+	if c.search(m, 2+host.Instant(files.SourcePatience), refuse); c.files.MayStillAsk(&c.log, c.upkeep().Sources(m)) {
 		t.Error("it would still ask, though the donor has refused")
 	}
 }

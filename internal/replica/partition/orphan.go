@@ -5,51 +5,23 @@ import (
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/replica/log"
+	"example.com/baton/internal/replica/upkeep"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
 )
 
-// vetting keeps a recovery from erasing anything.
-//
-// A log is cut or replaced only after its copy has told an active its Position, and is removed only when a Tick says so.
-// Neither happens until the copy has been vetted against the partition's last forced recovery: its log is compared with
-// the active's, and if it has changes that the recovery gave up, it is an orphan, and is first set aside as a file.
-//
-// A recovery from two old disks gives changes up too, as does a restore that loads a partition anew, and no map tells of
-// those. So a copy is vetted once more before it discards saved changes that the active is not known to have.
-//
-// None of this is stored. A node that restarts vets its copies again.
-type vetting struct {
-	vetted, orphanedBy recovery
-	keptSeq            record.Seq      // the last change of an orphan that the cluster is known to have too
-	keptUnsure         bool            // it may have later ones
-	toldPosition       record.Epoch    // the last epoch in which it did
-	discarding         record.BranchID // the log's branch when it was last to be discarded
-}
-
-// recovery is what a copy is vetted against: the last forced recovery that a map knows, and any unforced one after a
-// branch. It is zero if there is no cause to ask.
-type recovery struct {
-	line  uint64
-	epoch record.Epoch
-	after record.BranchID
-}
-
-func (c *Copy) recoveryIn(m *partmap.Map) recovery {
-	return recovery{m.Line, m.ForcedEpoch(c.id), c.discarding}
-}
+// This file has a copy vetted before its log is cut, replaced or removed (upkeep.Vetting), and sets orphans aside.
 
 // mayDiscard reports whether the log's saved changes may go. If not, it has the copy vetted.
 func (c *Copy) mayDiscard(m *partmap.Map) bool {
-	if c.log.SavedPoint().Seq > 0 && c.discarding != c.log.Branch.ID {
-		c.discarding = c.log.Branch.ID
+	if again := c.vetting.Discard(&c.log); again {
 		c.askForTick()
 	}
 	return !c.unvetted(m)
 }
 
 func (c *Copy) unvetted(m *partmap.Map) bool {
-	return c.log.Last.Seq > 0 && c.recoveryIn(m) != c.vetted
+	return c.vetting.Lacks(&c.log, c.vetting.Due(m, c.id))
 }
 
 // mayBeGivenUp is unvetted, and also true while the node's map may lack a recovery. A map that has this boot has all
@@ -94,24 +66,25 @@ type Vetting struct {
 	Copy     *Copy
 	Active   partmap.NodeID
 	epoch    record.Epoch
-	recovery recovery
+	recovery upkeep.Recovery
 }
 
 func (c *Copy) tickVetting(t *Tick, d *Duties) {
-	e, r := t.Map.Entries[c.id], c.recoveryIn(t.Map)
+	e, r := t.Map.Entries[c.id], c.vetting.Due(t.Map, c.id)
+	orphanedBy, _ := c.vetting.Orphan()
 	switch {
 	case !c.unvetted(t.Map):
-		c.vetted = r
+		c.vetting.Pass(r)
 		if f := c.follow; f != nil && f.state == unopened && c.mayFollow(f.epoch) {
 			f.list()
 		}
-	case c.orphanedBy == r:
+	case orphanedBy == r:
 		d.Orphans = append(d.Orphans, c)
 	case c.void():
-		c.orphanedBy, c.keptSeq, c.keptUnsure = r, 0, false
+		c.vetting.Fail(r)
 		d.Orphans = append(d.Orphans, c)
 	case c.lead != nil && c.lead.entry.Index == e.Index:
-		c.vetted = r
+		c.vetting.Pass(r)
 	case c.lead == nil && t.Map.Live(e.Active):
 		d.Vettings = append(d.Vettings, Vetting{c, e.Active.Node, e.Epoch, r})
 	}
@@ -125,56 +98,15 @@ func (v Vetting) Compare(active record.FailoverLog) {
 	c := v.Copy
 	c.lock()
 	defer c.unlock()
-	shared, kept, unsure := c.agreedWith(active)
-	followed := shared.Epoch() >= v.recovery.epoch || c.sharesLastRecovery(active) || unsure && c.leadsTo(active)
-	if unsure && !c.savedBefore(active[0]) || !unsure && (kept < c.log.SavedPoint().Seq || active.LastLoss() > shared) {
-		followed = false // the logs show a loss, whatever the map says
-	}
-	if followed || kept >= c.log.Last.Seq {
-		c.vetted = v.recovery
-	} else {
-		c.orphanedBy, c.keptSeq, c.keptUnsure = v.recovery, kept, unsure
-	}
+	c.vetting.Compare(&c.log, active, v.recovery)
 	c.askForTick()
 }
 
-// agreedWith returns the newest branch and the last change that the log is known to share with one that goes on. It is
-// unsure if they may have parted in a branch that has been pruned.
-func (c *Copy) agreedWith(active record.FailoverLog) (_ record.BranchID, _ record.Seq, unsure bool) {
-	branch, end := record.Agree(c.log.Branches, c.log.Last, active, c.log.Last)
-	return branch, end.Seq, branch == 0 && record.MayShare(c.log.Branches, active)
-}
-
-func (c *Copy) sharesLastRecovery(active record.FailoverLog) bool {
-	last := c.log.Branches.LastRecovery()
-	return last != 0 && last == active.LastRecovery()
-}
-
-// leadsTo reports whether the active's oldest branch came after this log with no loss in between, and so began with all
-// its saved changes. An earlier release cuts its list to toldBranches, which can hide a loss.
-func (c *Copy) leadsTo(active record.FailoverLog) bool {
-	own := c.log.Branches
-	return len(active) != toldBranches && own[len(own)-1].ID < active[0].ID && own.LastLoss() == active[:1].LastLoss() &&
-		c.savedBefore(active[0])
-}
-
-// savedBefore reports whether a branch can have begun with all of the log's saved changes.
-func (c *Copy) savedBefore(b record.Branch) bool {
-	saved := c.log.SavedPoint()
-	return c.log.BranchAt(saved.Index) < b.ID && saved.Seq <= b.Seq
-}
-
 // OrphanedBy reports whether the copy of a stopped node has changes that an active's log lacks. If so it is an orphan.
-// Where the logs no longer show that, it is none unless the partition has been recovered without it.
 func (c *Copy) OrphanedBy(active record.FailoverLog, everRecovered bool) bool {
 	c.lock()
 	defer c.unlock()
-	_, c.keptSeq, c.keptUnsure = c.agreedWith(active)
-	neverRecovered := !everRecovered && c.log.Branches.LastLoss() == 0
-	if c.keptUnsure && c.savedBefore(active[0]) && (c.sharesLastRecovery(active) || c.leadsTo(active) || neverRecovered) {
-		return false
-	}
-	return c.keptSeq < c.log.Last.Seq
+	return c.vetting.OrphanedBy(&c.log, active, everRecovered)
 }
 
 // SettingAside is an orphan that is being written to a file: a snapshot, and the records that go with it.
@@ -182,7 +114,7 @@ type SettingAside struct {
 	*Snapshotting
 	Orphan   history.Orphan
 	Records  []Extent
-	recovery recovery
+	recovery upkeep.Recovery
 }
 
 // StartSettingAside fixes what an orphan's file will hold. End it with Finish.
@@ -192,18 +124,20 @@ func (c *Copy) StartSettingAside() (*SettingAside, error) {
 		return nil, ErrBusy
 	}
 	defer ticket.unlock(false)
-	if c.orphanedBy != (recovery{}) && c.orphanedBy == c.vetted {
+	orphanedBy, setAside := c.vetting.Orphan()
+	if setAside {
 		return nil, ErrSpoiled // it has been set aside since it was listed
 	}
 	l, settings := &c.log, &c.env.Settings
-	s := &SettingAside{Snapshotting: c.startSnapshot(ticket), recovery: c.orphanedBy}
+	s := &SettingAside{Snapshotting: c.startSnapshot(ticket), recovery: orphanedBy}
+	kept, unsure := c.vetting.Kept()
 	s.Orphan = history.Orphan{
 		Cluster: uint64(settings.Cluster), History: uint64(settings.History), Partitions: settings.Partitions, Partition: c.id,
-		Kept: c.keptSeq, Unsure: c.keptUnsure, Last: l.Last, LastMs: l.TimeMs, Branches: slices.Clone(l.Branches), Base: s.base,
+		Kept: kept, Unsure: unsure, Last: l.Last, LastMs: l.TimeMs, Branches: slices.Clone(l.Branches), Base: s.base,
 	}
 	next := c.applied + 1
-	if applied, _ := l.At(c.applied); max(c.keptSeq, l.Floor().Seq) < applied.Seq {
-		next, _ = l.Seek(max(c.keptSeq, l.Floor().Seq))
+	if applied, _ := l.At(c.applied); max(kept, l.Floor().Seq) < applied.Seq {
+		next, _ = l.Seek(max(kept, l.Floor().Seq))
 	}
 	for next <= l.Last.Index {
 		e := l.Read(next, l.Last.Index, log.MaxChunkBytes)
@@ -219,8 +153,7 @@ func (s *SettingAside) Finish(durable bool) {
 	c.lock()
 	defer c.unlock()
 	if durable {
-		c.vetted, c.discarding = s.recovery, c.log.Branch.ID
-		c.vetted.after = c.discarding // the file has all that discarding would lose
+		c.vetting.SetAside(&c.log, s.recovery)
 		c.askForTick()
 	}
 }

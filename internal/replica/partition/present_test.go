@@ -6,6 +6,7 @@ import (
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/replica/upkeep"
 )
 
 func (n *node) wantPresentOf(active *node) {
@@ -18,7 +19,7 @@ func (n *node) wantPresentOf(active *node) {
 
 func TestASlowHeartbeatDoesNotChangeTheAgesOfRecords(t *testing.T) {
 	k, a, b, _ := inSecondEpoch(t)
-	b.keeper.Env.HistoryAge = partition.Age(time.Hour)
+	b.keeper.Env.HistoryAge = upkeep.Age(time.Hour)
 	sentMs := a.nowMs()
 	k.wait(time.Second)
 	slow := partition.Reading{Offset: time.Duration(sentMs)*time.Millisecond - time.Duration(k.now), Trip: time.Second, Taken: k.now}

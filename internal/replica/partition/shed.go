@@ -10,12 +10,6 @@ import (
 // A node that has lost its roles to a full disk hears of no deletes. Once enough of what it holds has been deleted, the
 // map says that it sheds: it removes its copies to make room, and is then refilled.
 
-// sheds reports whether that goes for this copy, which is no member.
-func (c *Copy) sheds(m *partmap.Map) bool {
-	self := c.env.Self.Node
-	return m.Node(self).Sheds && len(m.Entries[c.id].Set) > 0 && !slices.Contains(m.DonorsOf(c.id), self)
-}
-
 // prepareRefill notes when a node of the active's plan begins to shed.
 func (c *Copy) prepareRefill(m *partmap.Map) {
 	if slices.ContainsFunc(m.Plan[c.id], func(id partmap.NodeID) bool { n := m.Node(id); return n != nil && n.Sheds }) {

@@ -7,6 +7,7 @@ import (
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/replica/upkeep"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/store"
@@ -40,7 +41,7 @@ func (c *Copy) SnapshotNeed() Need {
 	sizes, staleMs := c.lookAtKeys(), earlierMs(c.tables.Outbox.StaleMs(f.Mail, f.Base.Index), c.tables.Book.StaleMs(f.Ledger, f.Base.Index))
 	return Need{
 		ReplayBytes: f.ReplayBytes, DataBytes: sizes.bytes, SnapshotBytes: f.SnapshotBytes, NextBytes: sizes.fileBytes,
-		KeptBytes: f.Readers.KeptBytes(), Urgent: urgent, Sending: c.upkeep.snapshotting != nil, ReplyMs: earlierMs(f.ReplyMs, staleMs),
+		KeptBytes: f.Readers.KeptBytes(), Urgent: urgent, Sending: c.care.snapshotting != nil, ReplyMs: earlierMs(f.ReplyMs, staleMs),
 	}
 }
 
@@ -119,7 +120,7 @@ func (c *Copy) startSnapshot(ticket *Ticket) *Snapshotting {
 func (c *Copy) startSnapshotAt(ticket *Ticket, at record.Index) *Snapshotting {
 	c.revokeFresh()
 	s := &Snapshotting{copy: c, ticket: ticket, base: c.baseAt(at), replayBytes: c.files.ReplayBytes}
-	c.upkeep.snapshotting = s
+	c.care.snapshotting = s
 	c.withKeysAt(at, func(keys *store.Store) { s.keys, s.fileBytes = keys.Snapshot(), keys.SnapshotBytes() })
 	return s
 }
@@ -196,9 +197,9 @@ func (s *Snapshotting) Close(installed bool) {
 	if s.renaming {
 		f.Renaming = false
 	}
-	if c.upkeep.snapshotting == s {
+	if c.care.snapshotting == s {
 		s.keys.Close()
-		c.upkeep.snapshotting = nil
+		c.care.snapshotting = nil
 	}
 	if installed {
 		f.Install(&s.base, s.fileBytes, s.replayBytes)
@@ -307,7 +308,7 @@ func (s *Swap) Discard() {
 }
 
 func (c *Copy) replace(base *history.Base, keys *store.Store) {
-	if s := c.upkeep.snapshotting; s != nil {
+	if s := c.care.snapshotting; s != nil {
 		s.spoiled = true
 		s.keys.Close()
 	}
@@ -323,5 +324,5 @@ func (c *Copy) replace(base *history.Base, keys *store.Store) {
 	c.tables.Reset(base)
 	c.sizes = sizes{bytes: keys.Bytes(), fileBytes: keys.SnapshotBytes(), stale: true}
 	c.files.Replace(base, keys.SnapshotBytes())
-	c.upkeep = upkeep{}
+	c.care, c.retention = care{}, upkeep.Retention{}
 }

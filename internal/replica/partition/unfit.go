@@ -16,7 +16,7 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-func (c *Copy) unfit() bool { return c.upkeep.misfit != 0 && c.upkeep.misfit > c.acceptedThrough() }
+func (c *Copy) unfit() bool { return c.care.misfit != 0 && c.care.misfit > c.acceptedThrough() }
 
 // acceptedThrough is the branch record of the last recovery that accepted a misfit, or 0. That may have been pruned,
 // but only after a snapshot, and so by a fit copy.
@@ -43,7 +43,7 @@ func (c *Copy) mendedAfter(id record.BranchID) (recovery record.Branch, mended b
 // noteMisfit takes the error of the records from applied+1 to last, which are all of one branch.
 func (c *Copy) noteMisfit(last record.Index, err error) {
 	known := c.unfit()
-	if c.upkeep.misfit = last + 1; c.unfit() && !known {
+	if c.care.misfit = last + 1; c.unfit() && !known {
 		c.env.Log.Error("a copy is damaged, since a record does not fit its keys: it needs a refill, or baton recover if no copy is sound",
 			"partition", c.id, "from", c.applied+1, "to", last, "error", err)
 	}

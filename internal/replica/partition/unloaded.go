@@ -45,7 +45,7 @@ func (c *Copy) Missed() bool {
 func (c *Copy) Adopt(loaded *Copy, now host.Instant) {
 	c.lock()
 	defer c.unlock()
-	c.log, c.tables, c.files, c.upkeep = loaded.log, loaded.tables, loaded.files, loaded.upkeep
+	c.log, c.tables, c.files, c.care = loaded.log, loaded.tables, loaded.files, loaded.care
 	c.data, c.sizes = loaded.data, sizes{stale: true}
 	c.setApplied(1, loaded.applied)
 	c.takeCarried(c.unloaded.Load().carried)

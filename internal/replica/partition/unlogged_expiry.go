@@ -15,10 +15,11 @@ import (
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/replica/admit"
+	"example.com/baton/internal/replica/clock"
 )
 
 // surelyPassedMs is twice what a change of active and a restart of all nodes can together take from a partition's time.
-const surelyPassedMs = 4 * mostLagMs
+const surelyPassedMs = 4 * clock.MostLagMs
 
 func readsLackRoom(s admit.Shortage) bool {
 	return admit.Decide(admit.ExpiringRead, s, false) != admit.Run

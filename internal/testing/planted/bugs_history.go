@@ -10,7 +10,7 @@ var _ = area([]bug{
 	{
 		name: "trims-young-history", test: "testing/simulation.TestADeletedValueLeavesEveryDisk",
 		symptom: "P1 trim",
-		edits:   []edit{{"replica/partition/age.go", "nowMs - 6*a.Step()", "nowMs - 2*a.Step()"}},
+		edits:   []edit{{"replica/upkeep/age.go", "nowMs - 6*a.Step()", "nowMs - 2*a.Step()"}},
 	},
 	{
 		name: "journal-keeps-freed-room", test: "testing/simulation.TestADeletedValueLeavesEveryDisk",
@@ -40,7 +40,7 @@ var _ = area([]bug{
 	},
 	{
 		name: "one-full-disk-gives-history-up", test: "testing/simulation.TestHistoryThatOneFullDiskTrimmedIsFetchedBack", odds: unseen,
-		edits: []edit{{"replica/keeper/trim.go", "holds |= partition.Elsewhere", ""}},
+		edits: []edit{{"replica/keeper/trim.go", "holds |= upkeep.Elsewhere", ""}},
 	},
 	{
 		name: "a-full-active-keeps-its-role", test: "testing/simulation.TestAnActiveWithNoRoomForANamesHistoryHandsOver", odds: unseen,
@@ -56,6 +56,6 @@ var _ = area([]bug{
 	},
 	{
 		name: "fill-holds-no-history", test: "testing/simulation.TestAFillIsNotTrimmedAway", odds: unseen,
-		edits: []edit{{"replica/partition/holds.go", "hold |= Filling", ""}},
+		edits: []edit{{"replica/upkeep/holds.go", "hold |= Filling", ""}},
 	},
 })

@@ -9,7 +9,7 @@ var _ = area([]bug{
 		edits: []edit{
 			{"storage/store/loans.go", "if loan == 0 || tx.replaying {", "if loan >= 0 {"},
 			// A waiter that still saw the loan would begin again for ever, since nothing makes it wait.
-			{"replica/partition/waiters.go", "w.Remote || string(w.want(i)) == timeline.WantNew", "i < 0"},
+			{"replica/waits/queues.go", "w.Remote || string(w.want(i)) == timeline.WantNew", "i < 0"},
 		},
 	},
 	// So it does for one that is only watched.

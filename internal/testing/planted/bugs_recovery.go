@@ -25,6 +25,6 @@ var _ = area([]bug{
 	{
 		name: "refills-an-orphan", test: "testing/simulation.TestASetThatIsCutOffHasStoppedBeforeItsSuccessorServes",
 		family: "recovery", symptom: "to set aside",
-		edits: []edit{{"replica/partition/orphan.go", "followed || kept >= c.log.Last.Seq", "followed || kept <= c.log.Last.Seq"}},
+		edits: []edit{{"replica/upkeep/vetting.go", "followed || kept >= l.Last.Seq", "followed || kept <= l.Last.Seq"}},
 	},
 })

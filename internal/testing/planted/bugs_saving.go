@@ -45,6 +45,6 @@ var _ = area([]bug{
 	{
 		name: "trims-without-a-snapshot", test: "replica/keeper.TestRepeatedCrashesLoseNothingAcknowledged",
 		symptom: "no progress|P5 progress",
-		edits:   []edit{{"replica/partition/holds.go", "hold |= NeedSnapshot", ""}},
+		edits:   []edit{{"replica/upkeep/holds.go", "hold |= NeedSnapshot", ""}},
 	},
 })

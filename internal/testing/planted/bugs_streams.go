@@ -25,7 +25,7 @@ var _ = area([]bug{
 	{
 		name: "watch-outlives-its-epoch", test: "replica/partition.TestWatchMissesNoWriteOnAnotherActive",
 		symptom: "P6 linearizable",
-		edits:   []edit{{"replica/partition/watch.go", "w.lead != t.lead || t.lead.watches", "w.lead.watches"}},
+		edits:   []edit{{"replica/partition/watch.go", "w.lead != t.lead || !t.lead.watches", "!w.lead.watches"}},
 	},
 	{
 		name: "lock-inversion", test: "replica/partition.TestNoConsumerStreamOutlivesItsEpoch",

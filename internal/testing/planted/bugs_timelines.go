@@ -25,6 +25,6 @@ var _ = area([]bug{
 	{
 		name: "last-id-is-taken-from-a-lent-key", test: "front/gateway.TestTheLastIDOfAKeyOnLoanIsThatAfterItsTransaction",
 		family: "queues", symptom: "P6|P10", odds: unseen,
-		edits: []edit{{"replica/partition/waiters.go", "w.Remote || string(w.want(i)) == timeline.WantNew", "w.Remote || i < 0"}},
+		edits: []edit{{"replica/waits/queues.go", "w.Remote || string(w.want(i)) == timeline.WantNew", "w.Remote || i < 0"}},
 	},
 })
