@@ -9,7 +9,7 @@ import (
 	"example.com/baton/internal/control/consensus"
 	"example.com/baton/internal/control/controller"
 	"example.com/baton/internal/format"
-	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/replica/bookings"
 	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/storage/clockfile"
 )
@@ -20,23 +20,23 @@ const packBytes, maxUnpackedBytes = 4 << 10, 256 << 20
 
 // message is one frame of a control connection, as CBOR. One field is set.
 type message struct {
-	Beat      *beat                  `cbor:"1,keyasint,omitempty"`
-	Consensus *consensus.Message     `cbor:"2,keyasint,omitempty"`
-	Report    *controller.Report     `cbor:"3,keyasint,omitempty"`
-	Probe     *probe                 `cbor:"4,keyasint,omitempty"`
-	Update    *update                `cbor:"5,keyasint,omitempty"`
-	Request   *Request               `cbor:"6,keyasint,omitempty"`
-	Response  *Response              `cbor:"7,keyasint,omitempty"`
-	Relayed   []signedReport         `cbor:"8,keyasint,omitempty"`
-	Packed    []byte                 `cbor:"9,keyasint,omitempty"`  // another message
-	Room      int64                  `cbor:"10,keyasint,omitempty"` // with a Beat: the bytes left under the sender's memory limit; negative past it, and never 0
-	PermitAsk *permitAsk             `cbor:"13,keyasint,omitempty"`
-	Grant     *grant                 `cbor:"14,keyasint,omitempty"`
-	Claims    []peer.Claim           `cbor:"15,keyasint,omitempty"`
-	Stamped   format.Level           `cbor:"16,keyasint,omitempty"` // with any other: see Agent.stamped
-	LastRun   *lastRun               `cbor:"17,keyasint,omitempty"` // with a Beat
-	Bookings  *partition.BookingNews `cbor:"24,keyasint,omitempty"` // likewise
-	Detour    *detour                `cbor:"18,keyasint,omitempty"`
+	Beat      *beat              `cbor:"1,keyasint,omitempty"`
+	Consensus *consensus.Message `cbor:"2,keyasint,omitempty"`
+	Report    *controller.Report `cbor:"3,keyasint,omitempty"`
+	Probe     *probe             `cbor:"4,keyasint,omitempty"`
+	Update    *update            `cbor:"5,keyasint,omitempty"`
+	Request   *Request           `cbor:"6,keyasint,omitempty"`
+	Response  *Response          `cbor:"7,keyasint,omitempty"`
+	Relayed   []signedReport     `cbor:"8,keyasint,omitempty"`
+	Packed    []byte             `cbor:"9,keyasint,omitempty"`  // another message
+	Room      int64              `cbor:"10,keyasint,omitempty"` // with a Beat: the bytes left under the sender's memory limit; negative past it, and never 0
+	PermitAsk *permitAsk         `cbor:"13,keyasint,omitempty"`
+	Grant     *grant             `cbor:"14,keyasint,omitempty"`
+	Claims    []peer.Claim       `cbor:"15,keyasint,omitempty"`
+	Stamped   format.Level       `cbor:"16,keyasint,omitempty"` // with any other: see Agent.stamped
+	LastRun   *lastRun           `cbor:"17,keyasint,omitempty"` // with a Beat
+	Bookings  *bookings.News     `cbor:"24,keyasint,omitempty"` // likewise
+	Detour    *detour            `cbor:"18,keyasint,omitempty"`
 
 	Stopwatches []clockfile.Stopwatch `cbor:"30,keyasint,omitempty"` // with a Beat, in answer to a LastRun
 	Stopwatch   *stopwatchCall        `cbor:"31,keyasint,omitempty"`

@@ -1,167 +1,15 @@
 package partition
 
-// A write may take far more memory than its record, and a replica cannot refuse to apply it. An active knows each
-// replica's room from heartbeats, but so does every other active. So before such a write is logged, it books its room.
-//
-// The booking goes with the heartbeats to each replica. That grants it if it fits beside those that it has granted, and
-// refuses it if it does not fit at all. In between it waits for those to be applied or withdrawn.
-
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/platform/host"
-	"example.com/baton/internal/platform/rank"
+	"example.com/baton/internal/replica/bookings"
 	"example.com/baton/internal/storage/record"
 )
 
-const (
-	// bookingPatience is how long a write waits for its replicas' answers.
-	bookingPatience = 2 * time.Second
-	// bookedTime is how long room stays booked for a write that is never applied.
-	bookedTime = 10 * time.Second
-)
-
-// Booking asks a replica for room.
-type Booking struct {
-	ID        uint64
-	Partition record.PartitionID
-	Bytes     int64
-}
-
-// BookingNews is what a heartbeat tells a peer: the sender's bookings there, and its answers to the peer's.
-type BookingNews struct {
-	Asks             []Booking `cbor:",omitempty"`
-	Granted, Refused []uint64  `cbor:",omitempty"`
-}
-
-type bookingState uint8
-
-const (
-	undecided bookingState = iota
-	granted
-	refused
-	spent // its write has been applied
-)
-
-// booking is one between this node and a peer.
-type booking struct {
-	Booking
-	peer  partmap.NodeID
-	state bookingState
-	until host.Instant
-}
-
-// Bookings is a node's. It is safe for concurrent use.
-type Bookings struct {
-	mu          rank.Mutex[rank.Leaf]
-	made, taken []booking
-}
-
 // Bookings returns the node's.
-func (t *Table) Bookings() *Bookings { return &t.env.bookings }
-
-// NewsFor returns what to tell a peer, or nil.
-func (b *Bookings) NewsFor(peer partmap.NodeID, now host.Instant) *BookingNews {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	lapsed := func(o booking) bool { return now >= o.until }
-	b.made, b.taken = slices.DeleteFunc(b.made, lapsed), slices.DeleteFunc(b.taken, lapsed)
-	if len(b.made)+len(b.taken) == 0 {
-		return nil
-	}
-	news := &BookingNews{}
-	for _, o := range b.made {
-		if o.peer == peer {
-			news.Asks = append(news.Asks, o.Booking)
-		}
-	}
-	for _, o := range b.taken {
-		switch {
-		case o.peer != peer || o.state == undecided:
-		case o.state == refused:
-			news.Refused = append(news.Refused, o.ID)
-		default:
-			news.Granted = append(news.Granted, o.ID)
-		}
-	}
-	return news
-}
-
-// Hear takes a peer's news, which may be nil. Room is what this node has left under its memory limit.
-func (b *Bookings) Hear(peer partmap.NodeID, news *BookingNews, room int64, now host.Instant) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	news = cmp.Or(news, &BookingNews{})
-	for i, o := range b.made {
-		if o.peer == peer && slices.Contains(news.Granted, o.ID) {
-			b.made[i].state = granted
-		} else if o.peer == peer && slices.Contains(news.Refused, o.ID) {
-			b.made[i].state = refused
-		}
-	}
-	b.taken = slices.DeleteFunc(b.taken, func(o booking) bool { return o.peer == peer && !slices.Contains(news.Asks, o.Booking) })
-	for _, ask := range news.Asks {
-		i := slices.IndexFunc(b.taken, func(o booking) bool { return o.Booking == ask })
-		if i < 0 {
-			i, b.taken = len(b.taken), append(b.taken, booking{Booking: ask, peer: peer, until: now.Add(2 * bookedTime)})
-		}
-		switch o := &b.taken[i]; {
-		case o.state != undecided:
-		case o.Bytes > room:
-			o.state = refused
-		case o.Bytes <= room-b.grantedBytes():
-			o.state = granted
-		}
-	}
-}
-
-func (b *Bookings) grantedBytes() (bytes int64) {
-	for _, o := range b.taken {
-		if o.state == granted {
-			bytes += o.Bytes
-		}
-	}
-	return bytes
-}
-
-// spend is told what a copy has grown by in applying a long record. The node's own count has that from now on.
-func (b *Bookings) spend(p record.PartitionID, growth int64) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if i := slices.IndexFunc(b.taken, func(o booking) bool { return o.Partition == p && o.state == granted && growth > o.Bytes/2 }); i >= 0 {
-		b.taken[i].state = spent
-	}
-}
-
-// outcome is granted once every replica has granted a booking, and it leaves this node the room that it has granted.
-func (b *Bookings) outcome(id uint64, room int64) bookingState {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for _, state := range [...]bookingState{refused, undecided} {
-		if slices.ContainsFunc(b.made, func(o booking) bool { return o.ID == id && o.state == state }) {
-			return state
-		}
-	}
-	if b.grantedBytes() > max(room, 0) {
-		return refused
-	}
-	return granted
-}
-
-func (b *Bookings) add(made []booking) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.made = append(b.made, made...)
-}
-
-func (b *Bookings) withdraw(id uint64) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.made = slices.DeleteFunc(b.made, func(o booking) bool { return o.ID == id })
-}
+func (t *Table) Bookings() *bookings.Book { return &t.env.bookings }
 
 // NeedsBooking reports that t has taken more memory than any record does. The return of a loan cannot be refused, so
 // its home has checked that it fits.
@@ -171,24 +19,26 @@ func (t *Txn) NeedsBooking() bool {
 
 // Book reports whether every copy has room for such a Txn, which must be detached. It waits for their answers.
 func (t *Txn) Book() (fits bool) {
+	const patience = 2 * time.Second
 	c := t.copy
-	h, bookings := c.env.Host, &c.env.bookings
-	ask, began := Booking{ID: h.Random(), Partition: c.id, Bytes: t.Tx.Growth()}, h.Now()
-	var made []booking
+	h, book := c.env.Host, &c.env.bookings
+	ask, began := bookings.Booking{ID: h.Random(), Partition: c.id, Bytes: t.Tx.Growth()}, h.Now()
+	var peers []partmap.NodeID
 	c.lock()
 	for _, f := range t.lead.required {
-		made = append(made, booking{Booking: ask, peer: f.Node, until: began.Add(bookedTime)})
+		peers = append(peers, f.Node)
 	}
 	c.unlock()
-	bookings.add(made)
-	for ; !t.Cancelled() && h.Now().Sub(began) < bookingPatience; h.Sleep(2 * time.Millisecond) {
-		if state := bookings.outcome(ask.ID, c.env.Arena.Room()); state != undecided {
-			fits = state == granted
+	book.Ask(ask, peers, began)
+	for ; !t.Cancelled() && h.Now().Sub(began) < patience; h.Sleep(2 * time.Millisecond) {
+		var decided bool
+		fits, decided = book.Outcome(ask.ID, c.env.Arena.Room())
+		if decided {
 			break
 		}
 	}
 	if !fits {
-		bookings.withdraw(ask.ID)
+		book.Withdraw(ask.ID)
 	}
 	return fits
 }

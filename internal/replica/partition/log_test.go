@@ -21,7 +21,7 @@ func TestLogAgreesWithASlice(t *testing.T) {
 		dice, world := rand.New(rand.NewPCG(seed, 0)), simhost.NewWorld(seed)
 		disk := world.NewMachine("m").Boot().Disk()
 		shelf, _, _ := history.OpenShelf(disk, blockfile.Owner{})
-		c := &Copy{env: &Env{}, log: log.Log{Memory: new(log.Tails)}}
+		c := &Copy{entry: noEntry, env: &Env{}, log: log.Log{Memory: new(log.Tails)}}
 		l, epoch := &c.log, record.Epoch(0)
 		var model []record.Record
 		var held, heldCopy []byte // a reader's slice must never change
