@@ -12,11 +12,11 @@ import (
 
 // This file joins a copy to its partition's time, which package clock keeps.
 
-// These come to a copy from its node.
-type (
-	Reading = clock.Reading
-	Span    = clock.Span
-)
+// Reading is what a node has seen of another's clock.
+type Reading = clock.Reading
+
+// Span is the times from one to another.
+type Span = clock.Span
 
 func (t *Tick) moment() clock.Moment { return clock.Moment{Now: t.Now, NowMs: t.NowMs, Peer: t.Clock} }
 
