@@ -7,16 +7,14 @@ import (
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/resp"
-	"example.com/baton/internal/front/tagged"
 	"example.com/baton/internal/platform/prefetch"
 	"example.com/baton/internal/replica/partition"
-	"example.com/baton/internal/storage/record"
 )
 
 // Requests are parsed a group at a time, before any of them runs, so that their cache misses can overlap.
 
-// These are guesses: at what a command's record holds beyond its request, and at the size of its reply.
-const recordOverheadBytes, replyBytes = 32, 256
+// replyBytes is a guess at the size of a reply.
+const replyBytes = 256
 
 // request has been parsed, and is still in the input.
 type request struct {
@@ -59,7 +57,7 @@ func (g *group) take() *request {
 func (s *session) parseGroup(most int) error {
 	s.group.drop()
 	s.LimitRequests(s.Client.Rights)
-	if s.Client.Rights == 0 {
+	if s.Client.Rights == 0 || s.link != nil { // whose reader takes what follows
 		most = 1
 	}
 	in := s.Socket.Input()
@@ -84,32 +82,23 @@ func (la *lookahead) add(s *session) {
 	if k == nil || s.Client.Rights == 0 {
 		return
 	}
-	if s.link == nil {
-		prefetch.WriteAt(prefetch.End(s.Out.Buf), min(len(requests)*replyBytes, cap(s.Out.Buf)-len(s.Out.Buf)))
-		prefetch.WriteAt(prefetch.End(s.Held), min(len(requests), cap(s.Held)-len(s.Held))*int(unsafe.Sizeof(exec.HeldReply{})))
-	}
+	prefetch.WriteAt(prefetch.End(s.Out.Buf), min(len(requests)*replyBytes, cap(s.Out.Buf)-len(s.Out.Buf)))
+	prefetch.WriteAt(prefetch.End(s.Held), min(len(requests), cap(s.Held)-len(s.Held))*int(unsafe.Sizeof(exec.HeldReply{})))
 	first := partmap.FirstSlot(s.Client.Database())
 	for i := range requests {
-		spec, args, p := requests[i].spec, requests[i].args, -1
-		var v partition.Visit
-		if spec != nil && spec.Scope == command.Session {
-			spec, args, p, v.ID = tagged.FirstCommand(spec, args)
-		}
-		if v.Key = spec.FirstKey(args); v.Key == nil || p >= k.Copies.Partitions() {
+		r := &requests[i]
+		v := partition.Visit{Key: r.spec.FirstKey(r.args)}
+		if v.Key == nil {
 			continue
 		}
-		if p < 0 {
-			p = int(k.Env.Settings.PartitionOf(first + resp.Slot(v.Key)))
-		}
-		if v.Copy, _ = k.Copies.Find(record.PartitionID(p)); v.Copy == nil {
+		if v.Copy, _ = k.Copies.Find(k.Env.Settings.PartitionOf(first + resp.Slot(v.Key))); v.Copy == nil {
 			continue
 		}
-		if spec.Write || spec.Scope == command.Script || v.ID != 0 {
-			v.Bytes = requests[i].size + recordOverheadBytes
+		if r.spec.Write || r.spec.Scope == command.Script {
+			v.Bytes = r.size + partition.RecordOverheadBytes
 		}
 		v.Prefetch()
 		la.visits = append(la.visits, v)
-		s.link.Prefetch(record.PartitionID(p))
 	}
 }
 
