@@ -2,6 +2,7 @@ package tagged
 
 import (
 	"example.com/baton/internal/front/exec"
+	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/platform/invariant"
 )
 
@@ -63,4 +64,10 @@ func (u *audit) checkRunner(tr *track) (requests int) {
 		requests++
 	}
 	return requests + len(tr.queue)
+}
+
+// auditReply checks that one gate covers all of the reply that a runner has made, since an answer has no more.
+func (r *runner) auditReply() {
+	invariant.Must(len(r.Held) <= 1, "a request has one gate at most")
+	invariant.Must(len(r.Held) == 0 || r.Status != once.Retry, "a refused request has not run")
 }
