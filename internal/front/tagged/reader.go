@@ -73,7 +73,7 @@ func (rd *Reader) parse(ln *Link, in []byte, most int) {
 // cutHeader reports whether the request is one for a Reader.
 func (r *request) cutHeader() (ok bool) {
 	for _, r.Verb = range [...]once.Verb{once.Read, once.Write, once.Peek, once.Mail} {
-		if string(r.args[0]) == r.Verb.String() {
+		if string(r.args[0]) == r.String() {
 			r.args, ok = r.Cut(r.args)
 			return ok && wellFormed(r.Verb, r.args)
 		}

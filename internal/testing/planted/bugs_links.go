@@ -4,12 +4,12 @@ package main
 // link can catch them.
 var _ = area([]bug{
 	{
-		name:   "link-answers-a-write-before-its-gate",
+		name: "link-answers-a-write-before-its-gate", test: "testing/simulation.TestALinkShowsAWriteOnlyOnceEveryCopyHasSyncedIt",
 		family: "pipelines", symptom: "P1 |P6 linearizable",
 		edits: []edit{{"front/tagged/answers.go", "if !a.gated {", "if !a.gated || a.write {"}},
 	},
 	{
-		name:   "link-reads-with-no-roll-call",
+		name: "link-reads-with-no-roll-call", test: "testing/simulation.TestALinksReadWaitsForEveryReplicasAnswer",
 		family: "pipelines", symptom: "P6 linearizable",
 		edits: []edit{
 			{"front/tagged/answers.go", "ln.unstamped = append(ln.unstamped, a)", "a.gate.SkipRollCall()"},
@@ -17,7 +17,7 @@ var _ = area([]bug{
 		},
 	},
 	{
-		name:   "link-reads-an-unsaved-write",
+		name: "link-reads-an-unsaved-write", test: "testing/simulation.TestALinkShowsAWriteOnlyOnceEveryCopyHasSyncedIt",
 		family: "pipelines", symptom: "P6 linearizable",
 		edits: []edit{
 			{"front/tagged/answers.go", "ln.unstamped = append(ln.unstamped, a)", "a.gate.SkipSave()\nln.unstamped = append(ln.unstamped, a)"},
@@ -25,7 +25,7 @@ var _ = area([]bug{
 		},
 	},
 	{
-		name:   "link-answers-out-of-order",
+		name: "link-answers-out-of-order", test: "testing/simulation.TestALinksAnswersKeepTheirOrderWhateverTheyWaitFor",
 		family: "pipelines", symptom: "a node answers a partition's requests in order",
 		edits: []edit{{"front/tagged/answers.go", "tr.last.next = a", "if !a.write && !tr.first.write {\na.next, tr.first = tr.first, a\nreturn\n}\ntr.last.next = a"}},
 	},
