@@ -41,6 +41,7 @@ import (
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
@@ -55,8 +56,9 @@ type Office struct {
 	idle   []*runner
 
 	wires   map[partmap.NodeID]*wire
-	resting map[*loop.Task]uint64 // those in a rest, and the order in which they began it
-	looks   map[lookName]*looking // that await their confirmation
+	resting map[*loop.Task]uint64               // those in a rest, and the order in which they began it
+	looks   map[lookName]*looking               // that await their confirmation
+	backAt  map[record.PartitionID]host.Instant // when each lender last handed a petition back
 	lastTag uint64
 	news    *loop.Task
 	clerk   clerk
@@ -69,6 +71,7 @@ type Office struct {
 // NewOffice returns a worker's.
 func NewOffice(env *exec.Env, w *exec.Worker, lead *AgeLead) *Office {
 	o := &Office{env: env, worker: w, lead: lead, wires: map[partmap.NodeID]*wire{}, resting: map[*loop.Task]uint64{}, looks: map[lookName]*looking{}}
+	o.backAt = map[record.PartitionID]host.Instant{}
 	o.news = w.NewTask(o.followMap)
 	o.rounds.task = w.NewTask(o.rounds.beginTurn)
 	o.clerk.init(o)
@@ -91,8 +94,7 @@ type Request struct {
 	Watches []Watch
 	Client  *command.Client
 	Proto   int
-	// Final says that it must not be told to choose another home.
-	Final bool
+	once.Past
 	// Wanted reports whether anybody still waits for the answer.
 	Wanted func() bool
 	Answer Answerer

@@ -2,6 +2,7 @@ package across
 
 // Transactions take turns by age, which their homes give them. Nodes' clocks differ, so those of a node that is behind
 // would pass all that others had begun meanwhile. So a node that hears of an age in its future moves its own up to that.
+// One that is sent again, or has waited at its gateway, is that much older. It would otherwise go to the back with its time nearly up.
 
 import (
 	"sync/atomic"
@@ -24,9 +25,9 @@ type AgeLead struct {
 	ends atomic.Int64 // a host.Instant
 }
 
-func (o *Office) newAge(now host.Instant) uint64 {
+func (o *Office) newAge(now host.Instant, waited time.Duration) uint64 {
 	lead := max(host.Instant(o.lead.ends.Load()).Sub(now), 0) / ageLeadFade
-	return uint64(o.env.ClockUs(now)+lead.Microseconds())<<ageRandomBits | o.env.Host.Random()%(1<<ageRandomBits)
+	return uint64(o.env.ClockUs(now)+(lead-waited).Microseconds())<<ageRandomBits | o.env.Host.Random()%(1<<ageRandomBits)
 }
 
 // takeAge is given that of the message's transaction.

@@ -49,6 +49,20 @@ func isHandBack(status once.Status, answer []byte) bool {
 	return status == once.Retry && (string(answer) == once.Busy || string(answer) == once.OnLoan || string(answer) == once.Expiring)
 }
 
+// recallHandBacks is for a transaction that has just come. One that keeps being handed back is the oldest each time, and
+// would keep taking other lenders' keys in vain. So it first waits where it was probably held up.
+func (t *transaction) recallHandBacks() {
+	if t.req.Waited < once.LoanHoldUpTime {
+		return
+	}
+	t.yielded = true
+	for _, s := range t.lenders {
+		if at := t.office.backAt[s.partition]; at != 0 && t.began < at.Add(once.HoldUpTime) {
+			t.first = s
+		}
+	}
+}
+
 // hurry is for a return that waits for a long command.
 func (k *taking) hurry() {
 	if due := k.began.Add(once.StaleTime); k.Request.Now < due {

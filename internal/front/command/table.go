@@ -296,7 +296,7 @@ func table() []group {
 			local("TIME", 1, timeNow, "Returns the clock that deadlines use.").inScripts(),
 		}},
 		{"once", "Tagged requests", []*Spec{
-			session("ONCE.ACROSS tag partition protocol id number floor final [count argument ...]", -8, "Is ONCE.MAIL for keys in any slots.").outsideMulti(),
+			session("ONCE.ACROSS tag partition protocol id number floor past [count argument ...]", -8, "Is ONCE.MAIL for keys in any slots.").outsideMulti(),
 			session("ONCE.LOAN tag partition part [part ...]", -4, "Carries a message about such a transaction. Only nodes may send it.").outsideMulti(),
 			session("ONCE.MAIL tag partition protocol id number floor [count argument ...]", -7, "Is ONCE.WRITE, but the partition publishes its messages.").outsideMulti(),
 			session("ONCE.OPEN tag partition", 3, "Returns a new id, for numbering writes.").outsideMulti(),

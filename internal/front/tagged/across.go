@@ -47,7 +47,8 @@ func (ln *Link) submitLoose(h *once.Header, args [][]byte) {
 		ln.office.Skip(c, n, answer)
 		return
 	}
-	req := &across.Request{Copy: c, Proto: h.Proto, Final: args[0][0] == '1', Wanted: func() bool { return !ln.closed }, Answer: answer}
+	past, _ := once.ParsePast(args[0])
+	req := &across.Request{Copy: c, Proto: h.Proto, Past: past, Wanted: func() bool { return !ln.closed }, Answer: answer}
 	if ln.reader == nil {
 		ln.reader = &track{link: ln, runner: new(runner)}
 	}

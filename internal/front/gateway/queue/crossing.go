@@ -2,6 +2,7 @@ package queue
 
 import (
 	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/gateway/errtext"
 	"example.com/baton/internal/front/gateway/span"
 	"example.com/baton/internal/front/once"
@@ -68,12 +69,27 @@ func (q *Queue) numberCrossing(r *Request) {
 
 // appendAcross writes a lane's write or read.
 func appendAcross(b []byte, h *once.Header, r *Request) []byte {
-	var final uint64
-	if r.Crossing != nil && r.Crossing.Rehomed {
-		final = 1
-	}
 	if h.Verb = once.Across; r.Verb == once.Read {
 		h.ID, h.Number, h.Floor = 0, 0, 0
 	}
-	return once.AppendNumber(h.Append(b, 1+r.Args), final)
+	return r.past().Append(h.Append(b, 1+r.Args))
+}
+
+func (r *Request) past() (p once.Past) {
+	x := r.Crossing
+	if x == nil {
+		return p
+	}
+	if a := x.Account; r.Client != nil && a.Nodes.Level >= format.Level5 && !r.cannotCommit() {
+		p.Waited = a.Nodes.Timeout - r.Client.DueOf(r).Sub(a.Now)
+	}
+	p.Final = x.Rehomed
+	return p
+}
+
+// cannotCommit reports that a crossing has last met a long command or a full disk. If it kept its age, each sending
+// would borrow its keys in vain, ahead of all others.
+func (r *Request) cannotCommit() bool {
+	s := &r.Queue.setback
+	return s.at >= r.queuedAt && (s.cause == causeSlowCommand || s.cause == causeDiskFull)
 }
