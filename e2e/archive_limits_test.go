@@ -133,6 +133,7 @@ func TestAShortHistoryNeitherStarvesNorFillsAnArchive(t *testing.T) {
 	d.await("there is a whole mark", func(s *admin.Status) bool {
 		d.set("{busy}", 1, 8, 1<<20)
 		d.awaitLag(s.Consumers[0].Name, 0) // or several bursts could pass the budget between two marks, which is a real gap
+		s = succeeds(d.Status(d.ctx))(t)   // that wait takes ten seconds
 		return len(s.Archives) == 1 && s.Archives[0].Marked
 	})
 	if gaps := strings.Count(a.said(), "has a gap"); gaps != 3 {

@@ -19,6 +19,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/baton/internal/cli/client"
+	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/auth/authtest"
 	"example.com/baton/internal/testing/testcluster"
@@ -184,7 +186,7 @@ func TestAClusterInTheClearTakesUpTLSWithoutAStop(t *testing.T) {
 	}
 	ctx, carried, options := t.Context(), capture(t), lanOptions()
 	_, show, trust := sharedCertificate(t)
-	options.Flags = append(options.Flags, "--allow-plaintext")
+	options.Flags, options.Level = append(options.Flags, "--allow-plaintext"), format.Oldest
 	c := testcluster.New(t, options)
 	g := lanGateway(t, c)
 	g.Flags = []string{"--allow-plaintext"}
@@ -202,4 +204,20 @@ func TestAClusterInTheClearTakesUpTLSWithoutAStop(t *testing.T) {
 	g.Flags = append(g.Flags, trust...)
 	noError(t, g.Restart(ctx))
 	shopThrough(t, redis.Options{Addr: g.Addr}, "over links with TLS")
+	noError(t, c.Wait(ctx, func(s *admin.Status) bool { return len(s.Gateways) == 1 && len(s.Upgrade.Left) == 0 }))
+
+	peerLinks := func() (links []string) {
+		for _, n := range c.Nodes() {
+			links = append(links, strings.Fields(shellIn(t, ".", "ss -Htn state established dst "+n.PeerAddr+" | awk '{print $3 $4}'"))...)
+		}
+		return links
+	}
+	before := peerLinks()
+	succeeds(c.RunCLI(ctx, "upgrade", "--finish"))(t)
+	noError(t, c.Wait(ctx, func(s *admin.Status) bool { return s.Level == format.Latest && s.Settled }))
+	shopThrough(t, redis.Options{Addr: g.Addr}, "after the upgrade")
+	kept := slices.DeleteFunc(peerLinks(), func(link string) bool { return !slices.Contains(before, link) })
+	if want := 3 * 2 * 2; len(kept) < want { // for control and for replication, from each node to each other
+		t.Errorf("%d links between nodes outlasted the raise, want %d", len(kept), want)
+	}
 }

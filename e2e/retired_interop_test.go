@@ -17,15 +17,17 @@ import (
 // The last release runs at level 3 until its own upgrade from the retired one is finished.
 func TestALevel3ClusterOfAnEarlierReleaseIsRefusedWhileItRunsAndOpensOnceStopped(t *testing.T) {
 	for _, release := range []testcluster.Release{testcluster.RetiredRelease, testcluster.LastRelease} {
-		t.Run(release.Name, func(t *testing.T) {
-			old, this := succeeds(release.Build())(t), succeeds(testcluster.Build(false, ""))(t)
-			c := testcluster.New(t, testcluster.Options{Nodes: 5, Partitions: 8, Binary: old, Level: format.Level3})
-			op := operate(t, c)
-			op.setAll("before")
-			wantRefused(op, old, this)
-			op.setAll("after")
-			wantOpenedOnceStopped(op, this)
-		})
+		for _, nodes := range []int{3, 5} {
+			t.Run(fmt.Sprint(release.Name, " on ", nodes), func(t *testing.T) {
+				old, this := succeeds(release.Build())(t), succeeds(testcluster.Build(false, ""))(t)
+				c := testcluster.New(t, testcluster.Options{Nodes: nodes, Partitions: 8, Binary: old, Level: format.Level3})
+				op := operate(t, c)
+				op.setAll("before")
+				wantRefused(op, old, this)
+				op.setAll("after")
+				wantOpenedOnceStopped(op, this)
+			})
+		}
 	}
 }
 
@@ -64,7 +66,8 @@ func wantRefused(op operator, old, this string) {
 	}
 }
 
-// wantOpenedOnceStopped starts one node late, since the others must not wait for it.
+// wantOpenedOnceStopped starts one node late, since four others must not wait for it. Two must, since they cannot
+// tell that their disks are current, and status has to say so.
 func wantOpenedOnceStopped(op operator, this string) {
 	testcluster.KillAtOnce(op.cluster.Nodes()...)
 	op.cluster.UseBinary(this)
@@ -74,10 +77,15 @@ func wantOpenedOnceStopped(op operator, this string) {
 	for _, n := range op.cluster.Nodes()[1:] {
 		op.must(n.Restart(op.ctx))
 	}
-	op.await("the others serve", func(s *admin.Status) bool {
-		return s.Level == format.Oldest && s.Complete
-	})
-	op.wantAll("after")
+	if len(op.cluster.Nodes()) > 3 {
+		op.await("the others serve", func(s *admin.Status) bool { return s.Level == format.Oldest && s.Complete })
+		op.wantAll("after")
+	} else {
+		soon(op.t, "status to say why they wait", func() bool {
+			said, err := op.cluster.RunCLI(op.ctx, "status")
+			return strings.Contains(fmt.Sprint(said, err), "it has restarted, and votes only once")
+		})
+	}
 	op.must(op.cluster.Node(0).Restart(op.ctx))
 	op.must(op.cluster.WaitSettled(op.ctx))
 	op.says(fmt.Sprint("finished: the cluster is at format level ", format.Latest), "upgrade", "--finish")

@@ -13,9 +13,7 @@ Mend these before anything else. The loads that fail are new, but they are fault
 ## What second readers found
 
 - The checker's rules for bundles are looser than they need be. `noteRun` ignores `Atomic`, so runs at level 4 are excused too. `followsWrite` excuses a read behind any write of its run, bundled or not, so a torn `MGET` there can pass. A shared run may list surplus partitions.
-- Removing level 3 deleted the only test that `Loss.Unfenced` is filled (`controller/force.go`). The TLS test no longer checks that peers' links survive `upgrade --finish`, and `recall_internal_test.go` no longer checks which requests were sent.
 - `TestASupervisorReplacesItsGatewayAndEndsWithTheLast` can fail if a gateway lives for a second.
-- **`TestALevel3ClusterOfAnEarlierReleaseIsRefused…` went from three nodes to five after it failed,** since two of three restarted nodes never served. That may be the known wait of a bare majority, but was not shown. Trace it, and put the three back if it is not.
 - `e2e/testdata/format-5.zip` predates shared loans and floors, and must be written again.
 - No second reader yet: `TestAnEmptiedNodeThatIsBeingAddedHoldsUpNobody`, `TestOnlyAToolThatLooksForTornTransactionsMayRecover`, the timeout that scripted gateways tell the checker, some end-to-end tests that lost their level 3, and the changes to the cases of old disks and refused writes in bc8ca8b4.
 

@@ -13,3 +13,5 @@
 **Cost.** If an archiver stops between a manifest and its mark, and a gap follows, the sets from there on stay as long as the moments before them.
 
 **A test that failed on loaded cores.** `TestAShortHistoryNeitherStarvesNorFillsAnArchive` wrote bursts of 8 MiB, however slow the archiver was. Beside eight busy loops on four cores, that passed its history of 16 MiB between two marks, which is a real gap, and it failed in 2 of 2 runs. It now waits for the archive after each burst, and allows no gap but its own three. It passed 2 of 2 under that load. A second reader (a model) showed that it then missed an archiver which stores no records during its first snapshots. `TestAnArchiveStoresMoreThanItsHistoryWhileItsFirstSnapshotsAreHeldUp` catches that, at any speed.
+
+It failed once more in CI, with its log lost, and then passed 21 runs on busy cores or a busy disk. The likely cause: an archive moves its hold every 10 s, so each round of the test's wait takes that long, and it judged a status from before the round. Its limit of 30 s thus allowed the snapshots only 22, and they took 10 on a busy disk. It now reads the status after the round.

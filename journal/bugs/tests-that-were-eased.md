@@ -14,3 +14,8 @@ Two stay, and were read again by someone who had not written them.
 
 - **A calm slows loads for only 0.6 s.** The manual had counted the time to load as part of those 0.6 s a day before the seed failed, so the test had asked for more than was promised.
 - **The checker's excuses for pops.** Late pops, pops at the end of a gateway's stop, and replies past `history-age` are each a sentence of P8. The excuse for a refused write that a recovery revives is not. It goes when that known issue does.
+
+**When level 3 was retired,** four more were weakened, and are restored.
+
+- `TestALevel3ClusterOfAnEarlierReleaseIsRefused…` went from three nodes to five after it failed. The cause was [the wait of a bare majority](limit-restarted-voter-waits.md), as status says. It now runs both sizes, and with three requires that reason.
+- The test of `Loss.Unfenced`, the check that links between nodes outlast `upgrade --finish`, and the check of what a recalled queue sends had been dropped.

@@ -49,6 +49,17 @@ func TestForcedRecoveryKeepsTheCopyOfAFormerMember(t *testing.T) {
 	}
 }
 
+func TestARecoveryNamesAMissingNodeThatNoFenceWouldStop(t *testing.T) {
+	o := emptied()
+	if l := o.losses(t, true); len(l) != 1 || l[0].Unfenced != nil {
+		t.Errorf("while it knows of fences: %+v", l)
+	}
+	o.m.NodeNamed("c").Unfenced = true
+	if l := o.losses(t, true); len(l) != 1 || !slices.Equal(l[0].Unfenced, []string{"c"}) {
+		t.Errorf("once it has missed the upgrade: %+v", l)
+	}
+}
+
 func TestAFormerMemberIsNotRemovedWhileItsPartitionWaits(t *testing.T) {
 	for state, bringAbout := range map[string]func(*board){
 		"down":      func(*board) {},

@@ -44,13 +44,19 @@ func TestWritesGetNewNumbersOnlyIfNoSendingOfThemCanRun(t *testing.T) {
 				q.take(&answer)
 			}
 			q.Account.Now = q.resumeAt
-			q.run()
+			if q.run(); c.want == kept {
+				if q.unsent != q.Head {
+					t.Error("it sends before it knows whether their numbers can be skipped")
+				}
+				q.endSkip(false)
+				q.run()
+			}
 			got := ""
-			for r := q.Head; r != nil; r = r.After {
+			for r := q.Head; r != q.unsent; r = r.After {
 				got += fmt.Sprintf("%s%d ", r.Buf, r.Number)
 			}
 			if got != c.want {
-				t.Errorf("the numbers are %q, want %q", got, c.want)
+				t.Errorf("it sends %q, want %q", got, c.want)
 			}
 		})
 	}
