@@ -16,47 +16,44 @@ type moves struct {
 	lanes  [][]*operation
 	facts  []facts // by operation's number
 	needs  needs
+	bits   map[string]keySet
+	toCome map[int][]keySet // see writtenLater
 }
+
+// keySet has a bit for each key. If a group has over 64, they share bits.
+type keySet uint64
 
 // facts is what moves keeps of an operation.
 type facts struct {
-	reads, writes uint64 // a bit for each key; many keys share bits
-	index         int    // in its lane
-	by            int64  // when it had surely taken effect or lost its turn, or forever
-	exact         bool   // if it changes nothing, its reply says so
+	reads, writes keySet
+	index         int   // in its lane
+	by            int64 // when it had surely taken effect or lost its turn, or forever
 }
 
 type move struct {
 	op    *operation
 	state groupState
 	cost  int
+	debt  int // see debt
 }
 
-// What a move costs, if it is not the likeliest.
-const (
-	otherCost    = 1
-	doubtCost    = 2 // a write in doubt that nobody saw, which is seldom needed
-	staleCost    = 2 // more, if its client had given up before the call that is due was sent
-	unlikelyCost = 4
-)
-
 func newMoves(guide []step, s *search[groupState, *operation]) *moves {
-	m := &moves{search: s, guide: guide, lanes: make([][]*operation, len(s.start.lanes)), facts: make([]facts, len(s.operations)+1), needs: newNeeds(guide)}
-	bits := map[string]uint64{}
+	m := &moves{
+		search: s, guide: guide, lanes: make([][]*operation, len(s.start.lanes)), facts: make([]facts, len(s.operations)+1),
+		needs: newNeeds(guide), bits: map[string]keySet{}, toCome: map[int][]keySet{},
+	}
 	for _, o := range s.operations {
 		op := o.Input.(*operation)
-		f := facts{index: len(m.lanes[op.lane]), by: op.latest, exact: op.args()[0] != "WATCH"}
-		_, replies := plainCommands(op.call)
+		f := facts{index: len(m.lanes[op.lane]), by: op.latest}
 		for _, args := range op.Commands {
 			_, writes, _ := describe(args)
 			for _, key := range keysOf(args) {
-				bits[key] = cmp.Or(bits[key], 1<<(len(bits)%64))
-				if f.reads |= bits[key]; writes {
-					f.writes |= bits[key]
+				m.bits[key] = cmp.Or(m.bits[key], 1<<(len(m.bits)%64))
+				if f.reads |= m.bits[key]; writes {
+					f.writes |= m.bits[key]
 				}
 			}
 		}
-		f.exact = f.exact && !op.inDoubt && (f.writes == 0 || !slices.Contains(replies, any(anyReply{})))
 		m.lanes[op.lane], m.facts[op.number] = append(m.lanes[op.lane], op), f
 		m.needs.add(op)
 	}
@@ -124,17 +121,18 @@ func (m *moves) likely(s groupState) (next []move, tried []*operation) {
 	ready, all := m.waiting(s, due)
 	steps := make([][]groupState, len(ready))
 	for i, op := range ready {
-		if !m.facts[op.number].exact || s.lanes[op.lane].last != op.previous {
+		if m.facts[op.number].writes != 0 || op.args()[0] == "WATCH" || s.lanes[op.lane].last != op.previous {
 			continue
 		}
-		// A call that fits now and changes nothing may as well come now.
+		// A read that fits now may as well come now.
 		steps[i] = m.steps(s, op)
-		if j := slices.IndexFunc(steps[i], s.unchangedIn); j >= 0 && !op.writesTo(s.keys) {
+		if j := slices.IndexFunc(steps[i], s.unchangedIn); j >= 0 {
 			return []move{{op: op, state: steps[i][j]}}, nil
 		}
 	}
 	tried = ready
-	if due != nil && m.guide[s.next].gap {
+	inGap := due != nil && m.mayBeIn(s.next, due)
+	if inGap {
 		tried = []*operation{due}
 	}
 	include := func(op *operation) {
@@ -142,6 +140,7 @@ func (m *moves) likely(s groupState) (next []move, tried []*operation) {
 			tried = append(tried, op)
 		}
 	}
+	var unfit keySet
 	for n := 0; n < len(tried); n++ {
 		op := tried[n]
 		i := slices.Index(ready, op)
@@ -156,11 +155,14 @@ func (m *moves) likely(s groupState) (next []move, tried []*operation) {
 		if steps[i] == nil {
 			steps[i] = m.steps(s, op)
 		}
+		if len(steps[i]) == 0 && !op.optional() && m.mayBeIn(s.next, op) {
+			unfit |= m.facts[op.number].reads
+		}
 		for _, state := range steps[i] {
 			next = append(next, move{op: op, state: state})
 		}
 		for _, other := range all {
-			if f, g := m.facts[op.number], m.facts[other.number]; m.guide[s.next].gap && other.lane != op.lane && (f.reads&g.writes != 0 || f.writes&g.reads != 0) {
+			if f, g := m.facts[op.number], m.facts[other.number]; inGap && other.lane != op.lane && (f.reads&g.writes != 0 || f.writes&g.reads != 0) {
 				include(other)
 			}
 		}
@@ -168,7 +170,7 @@ func (m *moves) likely(s groupState) (next []move, tried []*operation) {
 	if !slices.ContainsFunc(ready, func(op *operation) bool { return !slices.Contains(tried, op) }) {
 		tried = nil
 	}
-	return m.priced(next, due), tried
+	return m.priced(s, next, unfit), tried
 }
 
 // unlikely returns the other moves. A gap's end may need them, since its snapshot has all keys.
@@ -182,14 +184,13 @@ func (m *moves) unlikely(s groupState, tried []*operation) (next []move) {
 			}
 		}
 	}
-	return m.priced(next, due)
+	return m.priced(s, next, 0)
 }
 
-// writesTo is also true of a write that leaves the keys as they were, since a stream may have a step for it.
-func (op *operation) writesTo(keys keyspace) bool {
-	m := machine{keys: keys}
-	m.call(op.Commands)
-	return len(m.written) > 0
+// mayBeIn reports that a step of the guide is a gap, and that op is not known to come after it.
+func (m *moves) mayBeIn(at int, op *operation) bool {
+	gap := m.guide[at]
+	return gap.gap && (gap.first == nil || op.sent <= gap.first.got) && m.needs.first[op.Mark] <= at
 }
 
 func (s groupState) unchangedIn(after groupState) bool {
@@ -200,22 +201,4 @@ func (s groupState) unchangedIn(after groupState) bool {
 func (m *moves) steps(s groupState, op *operation) []groupState {
 	states := append([]groupState{}, m.search.step(s, op)...)
 	return slices.DeleteFunc(states, func(after groupState) bool { return m.needs.early(op, after) || m.needs.lost(s, after) })
-}
-
-// priced sorts moves, with the likeliest first.
-func (m *moves) priced(next []move, due *operation) []move {
-	for i, c := range next {
-		if c.op.optional() {
-			if next[i].cost = doubtCost; due != nil && c.op.got < due.sent {
-				next[i].cost += staleCost
-			}
-		}
-	}
-	slices.SortStableFunc(next, func(a, b move) int {
-		return cmp.Or(cmp.Compare(a.cost, b.cost), cmp.Compare(b.state.next, a.state.next), cmp.Compare(a.op.got, b.op.got))
-	})
-	for i := 1; i < len(next); i++ {
-		next[i].cost += otherCost
-	}
-	return next
 }

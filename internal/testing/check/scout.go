@@ -14,7 +14,7 @@ import (
 //
 // In a gap, a wrong choice between two writes may show only fifty calls later. A search that goes depth first tries every
 // order of those fifty before it comes back. The scout instead keeps the untried choices of every depth, and counts how far
-// each strays from the likeliest order (moves.go). A sweep goes on from the least stray of each depth in turn.
+// each strays from the likeliest order (prices.go). A sweep goes on from the least stray of each depth in turn.
 type scout struct {
 	*moves
 	search *search[groupState, *operation]
@@ -31,7 +31,8 @@ type trail struct {
 	state  groupState
 	last   *operation
 	before *trail
-	cost   int
+	cost   int // of its moves
+	debt   int // of its state
 	serial int
 	tried  []*operation // if not nil, this trail is back for the unlikely moves, which are all others
 }
@@ -96,7 +97,7 @@ func (s *scout) extend(depth int, t *trail) {
 		next = s.unlikely(t.state, t.tried)
 	}
 	for _, m := range slices.Backward(next) {
-		s.push(depth+1, &trail{state: m.state, last: m.op, before: t, cost: t.cost + m.cost})
+		s.push(depth+1, &trail{state: m.state, last: m.op, before: t, cost: t.cost + m.cost, debt: m.debt})
 	}
 }
 
@@ -155,7 +156,7 @@ func (h trails) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
 func (h *trails) Push(t any)   { *h = append(*h, t.(*trail)) }
 
 func (h trails) Less(i, j int) bool {
-	return cmp.Or(cmp.Compare(h[i].cost, h[j].cost), cmp.Compare(h[j].serial, h[i].serial)) < 0
+	return cmp.Or(cmp.Compare(h[i].cost+h[i].debt, h[j].cost+h[j].debt), cmp.Compare(h[j].serial, h[i].serial)) < 0
 }
 
 func (h *trails) Pop() any {

@@ -1,0 +1,85 @@
+package check
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+)
+
+// A move's cost says how unlikely it is. The costs only steer a scout, so bad ones can lose nothing but time.
+const (
+	otherCost    = 1 // any but the likeliest
+	unlikelyCost = 4 // one that does not bear on the call that is due
+	// An order seldom needs a write in doubt that nobody saw, unless it is on a key that nothing else can put right.
+	mendingCost, doubtCost = 1, 5
+	// wrongKeyDebt is more than it costs to put a key right, so that a trail which has done so comes first.
+	wrongKeyDebt = 6
+)
+
+// priced sorts the moves from a state, with the likeliest first. Some calls do not fit yet, and unfit holds their keys.
+func (m *moves) priced(s groupState, next []move, unfit keySet) []move {
+	for _, c := range next {
+		if !c.op.optional() {
+			unfit &^= m.facts[c.op.number].writes
+		}
+	}
+	unfit |= m.wrongKeys(s)
+	for i := range next {
+		c := &next[i]
+		c.debt = wrongKeyDebt * bits.OnesCount64(uint64(m.wrongKeys(c.state)))
+		switch {
+		case !c.op.optional():
+		case m.facts[c.op.number].writes&unfit != 0 || !m.guide[s.next].gap:
+			c.cost = mendingCost
+		default:
+			c.cost = doubtCost
+		}
+	}
+	slices.SortStableFunc(next, func(a, b move) int {
+		return cmp.Or(cmp.Compare(a.cost+a.debt, b.cost+b.debt), cmp.Compare(b.state.next, a.state.next), cmp.Compare(a.op.got, b.op.got))
+	})
+	for i := 1; i < len(next); i++ {
+		next[i].cost += otherCost
+	}
+	return next
+}
+
+// wrongKeys returns those that differ from the snapshot which ends the gap, and that only a write in doubt can still change.
+func (m *moves) wrongKeys(s groupState) (wrong keySet) {
+	gap := m.guide[s.next]
+	if !gap.gap || gap.first == nil {
+		return 0
+	}
+	for key, bit := range m.bits {
+		have, want := s.keys.get(key), gap.after.get(key)
+		mayExpire := have.deadline != 0 && !want.exists() || len(have.fields) > 0 && len(have.items) > len(want.items)
+		if !mayExpire && !have.resembles(want) {
+			wrong |= bit
+		}
+	}
+	later := m.writtenLater(s.next)
+	for lane := range m.lanes {
+		if left := m.left(s, lane); len(left) > 0 {
+			wrong &^= later[left[0].number]
+		}
+	}
+	return wrong
+}
+
+// writtenLater returns, for each operation, the keys that it and the rest of its lane may write in a gap without being in doubt.
+func (m *moves) writtenLater(gap int) []keySet {
+	if m.toCome[gap] != nil {
+		return m.toCome[gap]
+	}
+	m.toCome[gap] = make([]keySet, len(m.facts))
+	for _, lane := range m.lanes {
+		var keys keySet
+		for _, op := range slices.Backward(lane) {
+			if !op.optional() && m.mayBeIn(gap, op) {
+				keys |= m.facts[op.number].writes
+			}
+			m.toCome[gap][op.number] = keys
+		}
+	}
+	return m.toCome[gap]
+}
