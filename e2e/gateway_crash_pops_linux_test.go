@@ -20,6 +20,9 @@ func TestASupervisedGatewaysCrashLosesNoPoppedElement(t *testing.T) {
 	ctx, crew := t.Context(), newCrew(t)
 	feeder := steadfast(t, redis.Options{Addr: succeeds(c.StartGateway(ctx, "--timeout=30s"))(t).Addr})
 	noError(t, feeder.XGroupCreateMkStream(ctx, "stream", "g", "$").Err())
+	sub := steadfast(t, redis.Options{Addr: feeder.Options().Addr}).Subscribe(ctx, "news")
+	defer sub.Close()
+	succeeds(sub.Receive(ctx))(t)
 	for key, pop := range map[string]func(*redis.Client, string) (string, error){
 		"plain":    func(app *redis.Client, key string) (string, error) { return app.LPop(ctx, key).Result() },
 		"blocking": func(app *redis.Client, key string) (string, error) { return lastText(app.Do(ctx, "BLPOP", key, 0)) },
@@ -33,6 +36,26 @@ func TestASupervisedGatewaysCrashLosesNoPoppedElement(t *testing.T) {
 		"transaction": func(app *redis.Client, key string) (string, error) {
 			pipe := app.TxPipeline()
 			job := pipe.LPop(ctx, key)
+			_, err := pipe.Exec(ctx)
+			return job.Val(), err
+		},
+		"transaction that publishes": func(app *redis.Client, key string) (string, error) {
+			pipe := app.TxPipeline()
+			job, heard := pipe.LPop(ctx, key), pipe.Publish(ctx, "news", key)
+			_, err := pipe.Exec(ctx)
+			if err == nil && heard.Val() != 1 {
+				err = fmt.Errorf("the message had %d subscribers", heard.Val())
+			}
+			return job.Val(), err
+		},
+		"script that publishes": func(app *redis.Client, key string) (string, error) {
+			return app.Eval(ctx, "redis.call('publish', 'other', 'x') return redis.call('lpop', KEYS[1])", []string{key}).Text()
+		},
+		"between messages": func(app *redis.Client, key string) (string, error) {
+			pipe := app.Pipeline()
+			pipe.Publish(ctx, "other", "x")
+			job := pipe.LPop(ctx, key)
+			pipe.Publish(ctx, "other", "y")
 			_, err := pipe.Exec(ctx)
 			return job.Val(), err
 		},

@@ -19,7 +19,7 @@ Mend these before anything else. The loads that fail are new, but they are fault
 
 ## Known bugs, which come before any speed work
 
-- **Losses that a server can fix,** in `docs/known-issues.md`, each with a case: a supervised gateway's crash during a handover or a takeover; under a pop that also publishes; under a pop late in a slow pipeline; and a client that is closed in silence to free memory. `NOSCRIPT` at a handover under a `WATCH` also remains.
+- **Losses that a server can fix,** in `docs/known-issues.md`, each with a case: a supervised gateway's crash during a handover or a takeover; and a client that is closed in silence to free memory. `NOSCRIPT` at a handover under a `WATCH` also remains.
 - **[Simulated runs that fail under rushes and bundles](bugs/open-rushes-fail-two-simulated-runs.md):** about 2% of the seeds of `transactions`, `sweeps` and `queues`. Any change that reshuffles the seeds can so fail `TestSample` or the planted bugs' control. Mend these first: the checker's searches that run out of time, and old transactions that get `UNAVAILABLE` while younger ones pass.
 - A bare write that is sent just as its home goes out gets `UNKNOWN`.
 - Not traced: with four kills of a supervised gateway, Celery ran one of 4,000 tasks twice and left one unacknowledged. The order of messages that broke once with rarer ticks was not found again in 2,250 seeds.

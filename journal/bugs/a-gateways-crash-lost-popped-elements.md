@@ -9,7 +9,7 @@
 **Fix.** A supervised gateway gives a connection a trail at its first pop. Trails for all would cost each command a quarter more time (25.2 to 31.7 µs).
 
 - A pop is any command that hands over what it removes, `XREADGROUP`, a transaction with one of those, or a script whose source names one. Counting every script that may write would have put the on-sale on the trail.
-- A pop waits until the trail is whole, and a command that would break it waits for the elements before it. A pipeline that has taken a quarter of the timeout waits for neither, since its client might give up and send it again.
+- A pop waits until the trail is whole, and a command that would break it waits for the elements before it.
 - A transaction shows that it pops only after its `MULTI` has been answered. So a trail can begin with made-up input, whose replies count as written. A read from `$` begins one the same way, once its ids are known.
 - Each try of a blocking pop is marked, since its null is not the client's reply. The pop's start is logged, so it keeps the rest of its time.
 - A trail that pops may borrow a ring of up to 32 MiB. One of those for each of 16,000 connections would take 2 TiB of addresses, which some arm64 kernels lack.
@@ -19,20 +19,20 @@ A bundle of bare writes has one number for several commands, and so breaks its t
 
 **Tests.** `TestASupervisedGatewaysCrashLosesNoPoppedElement`, `TestACrashRevivesNoFlushedScriptAndDropsNoOther`, those in `gateway/trailing_pops_test.go`, and `TestANullTryOfABlockingPopIsNotItsReply`.
 
-**Cost.** Connections that pop pay for a trail, and one that alternates pops and messages waits for a sync at each. The trails have a new layout, so a crash that brings up the other release closes every connection.
+**Cost.** Connections that pop pay for a trail, and one that alternates pops and commands that break it waits for a sync at each. The trails have a new layout, so a crash that brings up the other release closes every connection.
 
 **Two more ways, found by a second reader.**
 
 - A crash in a gateway's first second ended the supervisor, lest some input crash every gateway in turn. It now gives up at the third such crash in a row (`TestAPopOutlivesACrashInAGatewaysFirstSecond`).
 - A pop whose partition did not answer the next gateway within half a timeout had its connection closed, though the pop then ran. A number now says that its connection pops. Such a connection waits apart, for ten minutes at most, while the others are served (`TestAPopOutlivesACrashBesideAnOutage`). Those that wait come back together, once all their partitions have answered.
 
+[Three more](pops-ran-without-a-trail.md) were pops that ran without a trail.
+
 **Still open.** A server can mend each of these, so they are known issues, with cases.
 
 | Loss | What it would take |
 |---|---|
 | A crash in a handover, or during the salvage | The supervisor gives a store only to a gateway that it starts, and then closes its own copy. It would have to give one to a running gateway, and keep it until the connections have new trails. |
-| A pop that publishes | Its node's answer is a receipt, and the reply needs the messages' counts. The salvage would have to ask for those as `queue/receipts.go` does. |
-| A pop late in a slow pipeline, behind a command that breaks the trail | Those commands would have to be repeatable, or the pop be refused. To go on waiting makes clients give up and resend. |
 | A client that is shed with replies to writes unread | Its reads' replies would have to be replaced by errors, which needs the output's boundaries. To spare it whole leaves memory unbounded. |
 
 An element is also lost with the machine, on a TLS connection, and in the other cases that the manual lists under "Hiding a crash".

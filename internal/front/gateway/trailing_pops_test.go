@@ -1,6 +1,8 @@
 package gateway_test
 
 import (
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -25,15 +27,19 @@ func TestOnlyAConnectionThatPopsHasATrail(t *testing.T) {
 // The element has left its list, and its reply is on the way. A successor could fetch that only by its number.
 func TestAPopsNumberIsOnTheTrailBeforeItRuns(t *testing.T) {
 	for name, commands := range map[string][]string{
-		"plain":             {"LPOP q"},
-		"blocking":          {"BLPOP q 0"},
-		"script":            {"EVAL return~redis.call('lpop',KEYS[1]) 1 q"},
-		"transaction":       {"MULTI", "LPOP q", "EXEC"},
-		"watched":           {"WATCH q", "LLEN q", "MULTI", "LPOP q", "EXEC"},
-		"behind a breaker":  {"CLIENT SETNAME worker", "GET q2", "LPOP q"},
-		"before a message":  {"LPOP q", "PUBLISH news x"},
-		"before a mistake":  {"LPOP q", "NONSENSE"},
-		"before much input": {"LPOP q", "ECHO " + strings.Repeat("x", 400<<10)},
+		"plain":                   {"LPOP q"},
+		"blocking":                {"BLPOP q 0"},
+		"script":                  {"EVAL return~redis.call('lpop',KEYS[1]) 1 q"},
+		"transaction":             {"MULTI", "LPOP q", "EXEC"},
+		"watched":                 {"WATCH q", "LLEN q", "MULTI", "LPOP q", "EXEC"},
+		"behind a breaker":        {"CLIENT SETNAME worker", "GET q2", "LPOP q"},
+		"before a message":        {"LPOP q", "PUBLISH news x"},
+		"before a breaker":        {"LPOP q", "CLIENT SETNAME worker"},
+		"with a message":          {"MULTI", "LPOP q", "PUBLISH news x", "EXEC"},
+		"late in a slow pipeline": append(slices.Repeat([]string{"INCR {q}n", "WAIT 0 0"}, 30), "LPOP q"),
+		"before a late breaker":   append(slices.Repeat([]string{"INCR {q}n", "WAIT 0 0"}, 30), "LPOP q", "CLIENT SETNAME worker"),
+		"before a mistake":        {"LPOP q", "NONSENSE"},
+		"before much input":       {"LPOP q", "ECHO " + strings.Repeat("x", 400<<10)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, k := newSupervisedWorld(t)
@@ -84,4 +90,84 @@ func TestABlockedStreamReadMissesNoEntryAtACrash(t *testing.T) {
 			c.crash().expect(`*[*[$"s" *[*[$"1-1"…`)
 		})
 	}
+}
+
+// The partition's receipt has come, and its word that the message is posted has not.
+func TestAPopThatPublishesOutlivesACrashAfterItsReceipt(t *testing.T) {
+	for want, commands := range map[string][]string{
+		`*[$"job" :1]`: {"MULTI", "LPOP q", "PUBLISH news x", "EXEC"},
+		`$"job"`:       {"EVAL redis.call('publish','news','x')return~redis.call('lpop',KEYS[1]) 1 q"},
+	} {
+		t.Run(commands[0][:4], func(t *testing.T) {
+			w, _ := newSupervisedWorld(t)
+			sub, c := w.dialer("news")().says("SUBSCRIBE news", "*[…"), w.dial().says("RPUSH q job next", ":2")
+			w.Slow(w.active("q"), w.front, 50*ms, 0)
+			c.send(commands...)
+			w.pass(80 * ms)
+			for range commands[1:] {
+				c.expect("+…")
+			}
+			c.crash().expect(want).says("LLEN q", ":1")
+			sub.expect(message("news", "x")).hearsNothing()
+		})
+	}
+}
+
+func TestAMessagesNumberIsOnTheTrailBeforeItIsSent(t *testing.T) {
+	w, k := newSupervisedWorld(t)
+	sub, c := w.dialer("news")().says("SUBSCRIBE news", "*[…"), w.dial().says("LPOP q", "_", "PUBLISH other x", ":0")
+	w.Slow(w.active("news"), w.front, 50*ms, 0)
+	c.send("PUBLISH news x")
+	sub.expect(message("news", "x"))
+	if left := k.Remains(0, k.read, k.written); left == nil || len(left.Unanswered) != 1 {
+		t.Errorf("a crash would leave %.200v", left)
+	}
+}
+
+// Each pop waits for the command before it, and each of those for a pop. At 20 ms each, that would take 20 s.
+func TestAPipelineThatKeepsBreakingItsTrailEndsInTimeAndLosesNothing(t *testing.T) {
+	const pops = 1000
+	w, _ := newSupervisedWorld(t)
+	c := w.dial().says("RPUSH q"+strings.Repeat(" job", pops), ":"+strconv.Itoa(pops))
+	w.Slow(w.active("q"), w.front, 20*ms, 0)
+	began, left := w.Now(), pops
+	c.send(slices.Repeat([]string{"LPOP q", "CLIENT SETNAME worker"}, pops)...)
+	for range pops {
+		if got := c.next().String(); got == `$"job"` {
+			left--
+		} else if !strings.HasPrefix(got, "-UNAVAILABLE") {
+			t.Fatalf("a pop got %s", got)
+		}
+		c.expect("+OK")
+	}
+	if took := w.Now() - began; took > gateway.DefaultTimeout*5/4 {
+		t.Errorf("it took %v", took)
+	}
+	c.says("LLEN q", ":"+strconv.Itoa(left), "CLIENT SETNAME worker", "+OK", "LPOP q", `$"job"`)
+}
+
+// Its input never runs dry, but none of it waits long.
+func TestAConnectionThatCallersShareHasNoPopRefusedForItsTrail(t *testing.T) {
+	w, _ := newSupervisedWorld(t)
+	c, pair := w.dial(), []string{"LPOP q", "CLIENT SETNAME worker"}
+	w.Slow(w.active("q"), w.front, 20*ms, 0)
+	c.send(slices.Repeat(pair, 8)...)
+	for range 300 {
+		c.expect("_", "+OK").send(pair...)
+	}
+}
+
+// A later write must not pass the one that is in doubt, so the connection cannot go on.
+func TestAPopBehindAWriteInDoubtOutlivesACrash(t *testing.T) {
+	w, _ := newSupervisedWorld(t)
+	c := w.dial().says("RPUSH q job", ":1")
+	other := w.keyApartFrom("q")
+	c.says("SET "+other+" 0", "+OK")
+	w.CutOneWay(w.active(other), w.front)
+	c.says("INCR "+other, "-UNKNOWN…")
+	c.says("LPOP nothing{q}", "_").send("GET "+other, "LPOP q", "SET "+other+" 5") // the read holds the element back
+	w.pass(50 * ms)
+	c.crash()
+	w.HealAll()
+	c.expect("-UNAVAILABLE…", `$"job"`, "-UNAVAILABLE…").expectEnd()
 }

@@ -19,7 +19,15 @@ var _ = area([]bug{
 	},
 	{
 		name: "pop-starts-on-a-broken-trail", test: "front/gateway.TestAPopsNumberIsOnTheTrailBeforeItRuns", odds: unseen,
-		edits: []edit{{"front/gateway/client/trailing_pops.go", "\t\treturn c.awaitsQuiet()\n", ""}},
+		edits: []edit{{"front/gateway/client/trailing_pops.go", "\t\tc.task.RunBy(due)\n\t\treturn waits\n", ""}},
+	},
+	{
+		name: "trail-forgets-a-receipt", test: "front/gateway.TestAPopThatPublishesOutlivesACrashAfterItsReceipt", odds: unseen,
+		edits: []edit{{"front/gateway/client/publisher.go", "\tc.logMailed(q, r, receipt, reply)\n", ""}},
+	},
+	{
+		name: "successor-passes-a-write-in-doubt", test: "front/gateway.TestAPopBehindAWriteInDoubtOutlivesACrash", odds: unseen,
+		edits: []edit{{"front/gateway/client/dispatch.go", "case c.gone, c.trailing.ends:", "case c.gone:"}},
 	},
 	{
 		name: "trail-breaks-behind-a-pop", test: "front/gateway.TestAPopsNumberIsOnTheTrailBeforeItRuns", odds: unseen,

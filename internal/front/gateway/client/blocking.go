@@ -105,7 +105,7 @@ func (c *client) block(st *step) {
 	if !ok {
 		return
 	}
-	if c.gone {
+	if c.gone || c.trailing.ends {
 		c.refuse(errtext.Gone)
 		return
 	}

@@ -98,9 +98,14 @@ func (c *client) judge(st *step) verdict {
 	switch {
 	case c.account == nil || c.gone:
 		return starts
-	case c.mustWait(st), c.worker.Config.Keeper != nil && c.awaitsTrail(st):
+	case c.mustWait(st):
 		c.leaveLine()
 		return waits
+	case c.worker.Config.Keeper != nil:
+		if v := c.awaitTrail(st); v != starts {
+			c.leaveLine()
+			return v
+		}
 	}
 	if v := c.orderAroundCrossings(st); v != starts {
 		c.leaveLine()
@@ -278,7 +283,7 @@ func (c *client) start(r *queue.Request, slot int) {
 // unreachable returns the error for a command that needs the cluster, if none can start.
 func (c *client) unreachable() string {
 	switch a := c.account; {
-	case c.gone:
+	case c.gone, c.trailing.ends:
 		return errtext.Gone
 	case c.verdict == overloads:
 		return errtext.Overloaded

@@ -71,6 +71,7 @@ func (c *client) awaitsOtherWays(q *queue.Queue) bool {
 }
 
 func (c *client) AwaitMail(q *queue.Queue, r *queue.Request, receipt, reply []byte) {
+	c.logMailed(q, r, receipt, reply)
 	r.Sending = &queue.Sending{Way: q.Way(), Reply: bytes.Clone(reply)}
 	q.Load(r, r.Weight)
 	q.Inquire(receipt, r.Publications, c.endOf(r))
@@ -146,8 +147,7 @@ func (c *client) postMail() {
 		case c.inDoubt.Bar(pubsub.Letter):
 			c.endSending(r, new([]byte("-"+pubsub.ErrTextBehindDoubt+"\r\n")))
 		default:
-			s.Post = c.account.Post(mail, false, c.endOf(r))
-			s.Post.Publish = r
+			c.account.Publish(r, mail, c.endOf(r))
 		}
 	}
 }

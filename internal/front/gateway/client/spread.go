@@ -93,6 +93,9 @@ func (c *client) spread(st *step) {
 		return
 	}
 	numbered := !st.spec.Write && c.reads == 0 && !c.sparesTrail() && c.paysForRead(false)
+	if numbered { // now, so that a pop behind it waits for a new trail
+		c.trailing.trail.Break()
+	}
 	c.inParts().Split(pieces, len(st.text), numbered)
 }
 

@@ -32,6 +32,8 @@ type trailing struct {
 	step moving.Step
 	// replies are those that a predecessor had, by their commands' places in the input.
 	replies map[uint64][]byte
+	// mailed are the writes that it had no reply to only because of their messages (trailing_mail.go).
+	mailed map[uint64]trail.Mailed
 	// rereads says that a read of several slots has had to run again. The reads behind it may have had their replies while
 	// it lacked a part. Those are older than its new one, and unsent, so they run again too. No write had begun behind it.
 	rereads bool
@@ -43,6 +45,10 @@ type trailing struct {
 	answered bool
 	// waits says that the next command is to be offered again once the replies before it are written.
 	waits bool
+	delay delay
+	// ends says that a predecessor has left a write in doubt, which might land behind any that started here. So the client
+	// only gets the replies that it is owed, and is then closed.
+	ends bool
 }
 
 // KeepScripts has a keeper's copy of the cache follow it.
@@ -89,6 +95,11 @@ func (c *client) takeUp(r *trail.Remains) {
 	for command, reply := range r.Replies {
 		c.trailing.replies[t.Mark(len(r.Input)).Input+command] = reply
 	}
+	c.trailing.mailed = map[uint64]trail.Mailed{}
+	for command, m := range r.Mailed {
+		c.trailing.mailed[t.Mark(len(r.Input)).Input+command] = m
+	}
+	c.trailing.ends, c.dismissed = r.Unsettled, c.dismissed || r.Unsettled
 	c.trailing.blockedMs = map[uint64]int64{}
 	for command, sinceMs := range r.BlockedMs {
 		c.trailing.blockedMs[t.Mark(len(r.Input)).Input+command] = sinceMs
@@ -97,7 +108,7 @@ func (c *client) takeUp(r *trail.Remains) {
 
 // repeats reports that the client has yet to get past what a predecessor did for it.
 func (c *client) repeats() bool {
-	return len(c.trailing.replies) > 0 || c.trailing.trail != nil && c.trailing.trail.Repeats()
+	return len(c.trailing.replies)+len(c.trailing.mailed) > 0 || c.trailing.trail != nil && c.trailing.trail.Repeats()
 }
 
 // performOnTrail is perform, and sees to the trail if there is one.
@@ -125,7 +136,10 @@ func (c *client) performOnTrail(st *step) {
 	}
 	reply, had := t.replies[at.Input]
 	delete(t.replies, at.Input)
-	if had && (!t.rereads || c.mayWrite(st)) {
+	if m, ran := t.mailed[at.Input]; ran {
+		delete(t.mailed, at.Input)
+		c.resumeMail(st, m)
+	} else if had && (!t.rereads || c.mayWrite(st)) {
 		c.repeat(st, reply)
 	} else {
 		t.rereads = t.rereads || st.spreads() && !st.spec.Write
@@ -147,8 +161,6 @@ func (c *client) buildsTransaction(spec *command.Spec) bool {
 // breaksTrail reports whether a successor could not go on from a command.
 func (c *client) breaksTrail(st *step) bool {
 	switch {
-	case st.mayPublish:
-		return true
 	case c.buildsTransaction(st.spec):
 		return false
 	case st.joins: // a trail has one number for each command
@@ -163,7 +175,7 @@ func repeatable(spec *command.Spec) bool {
 	case "exec", "watch", "ping", "echo", "time":
 		return true
 	}
-	return spec.Scope == command.Keyed || spec.Scope == command.Script
+	return spec.Scope == command.Keyed || spec.Scope == command.Script || spec.Publishes()
 }
 
 func (c *client) mayWrite(st *step) bool {
@@ -208,12 +220,14 @@ func (c *client) logAnswer(r *queue.Request, reply []byte) {
 
 func (c *client) logReply(step moving.Step, reply []byte) {
 	step.NoteReply(reply)
-	if t := c.trailing.trail; c.move.unsettled {
-		t.Break()
-	} else if t.Whole() {
+	if t := c.trailing.trail; t.Whole() {
+		c.logDoubt()
 		t.Replied(step.Input, reply)
 	}
 }
+
+// logDoubt comes before the reply that leaves the client in doubt is logged.
+func (c *client) logDoubt() { c.trailing.trail.Unsettled(c.move.unsettled || c.trailing.ends) }
 
 func (c *client) NoteNumber(q *queue.Queue, r *queue.Request) {
 	switch {
@@ -229,21 +243,20 @@ func (c *client) NoteNumber(q *queue.Queue, r *queue.Request) {
 }
 
 // sparesTrail reports that a read of several slots is to have no numbers, which would break the trail. Writes then wait
-// for it, so that ends before a long pipeline could time out.
+// for it. So unless an element is at stake, that ends before a long pipeline could time out.
 func (c *client) sparesTrail() bool {
-	return c.trailing.trail.Whole() && c.mayWaitForTrail()
-}
-
-// mayWaitForTrail reports whether the client's pipeline has time to spare.
-func (c *client) mayWaitForTrail() bool {
-	return c.worker.Now.Sub(c.pipelineSince()) < c.worker.Config.Timeout/4
+	return c.guardsElements() || c.trailing.trail.Whole() && c.worker.Now.Sub(c.pipelineSince()) < c.worker.Config.Timeout/4
 }
 
 // advanceTrail comes after a round's replies are written.
 func (c *client) advanceTrail() {
 	if c.trailing.waits && c.quiet() {
-		c.trailing.waits = false
+		c.trailing.waits, c.trailing.delay.last = false, c.worker.Now
 		c.task.Post()
+	}
+	if c.move.unsettled && c.trailing.trail.Whole() && c.quiet() {
+		c.settle()
+		c.logDoubt()
 	}
 	c.logWait()
 	switch t := c.trailing.trail; {
@@ -271,9 +284,10 @@ func (c *client) quiet() bool { return c.head == nil && c.out.Unsent() == 0 }
 
 // beginTrail makes the broken trail of a quiet client whole, if it can.
 func (c *client) beginTrail(begun trail.Prelude) {
-	if c.settle(); c.state.Subscribed || c.repeats() || c.move.unsettled || c.state.Portable().Caching != 0 {
+	if c.settle(); c.state.Subscribed || c.repeats() || c.state.Portable().Caching != 0 {
 		return
 	}
+	c.logDoubt()
 	m := c.moved()
 	m.PopWaited = 0             // the state outlasts that pop
 	state, _ := cbor.Marshal(m) // it has only plain fields

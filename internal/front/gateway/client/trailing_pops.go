@@ -1,75 +1,105 @@
 package client
 
 import (
+	"math"
 	"time"
 
 	"example.com/baton/internal/front/gateway/moving"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/front/trail"
+	"example.com/baton/internal/platform/host"
 )
 
 // How a crash loses no popped element.
 //
 // A connection gets its trail at its first pop. A pop waits until the trail is whole, and a command that would break the
-// trail waits until the elements before it are written. Neither waits once its pipeline is short of time, since a client
-// that gives up sends all of it again.
+// trail waits until the elements before it are written. A pipeline that alternates the two could so outlast its client's
+// patience, and be sent again. So once it has been waiting for a timeout, the pops that would have to wait are refused.
 
 // maxWaitLogBytes is how much a blocked pop may log, for the tries that rivals have beaten, before its trail begins anew.
 const maxWaitLogBytes = 64 << 10
 
-// awaitsTrail reports whether a command must wait for one of those reasons, and if so arranges for it to be offered again.
-func (c *client) awaitsTrail(st *step) bool {
+// delay is how long a pipeline has kept having to wait for its trail.
+type delay struct {
+	since, last host.Instant
+	// end is the place in the input at which the pipeline ends, or the highest if that has not been read yet. A client that
+	// many callers share may never pause, but what it sends later has not waited so long.
+	end uint64
+}
+
+// awaitTrail gives the verdict on a command that may have to wait for one of those reasons.
+func (c *client) awaitTrail(st *step) verdict {
 	pops := st.spec.Pops(st.args, c.worker.Hall.Scripts)
-	if pops && st.mayPublish { // its script may only now have been compiled
-		st.mayPublish = st.spec.MayPublish(st.args, c.worker.Hall.Scripts)
-	}
 	if c.multi.Queues(st.spec) {
 		c.multi.pops, pops = c.multi.pops || pops, false
 	} else if st.spec.Name == "exec" {
-		pops = c.multi.pops && !c.multi.Spoiled() && !c.multi.request.MayPublish
+		pops = c.multi.pops && !c.multi.Spoiled()
 	}
 	switch {
 	case !pops && c.trailing.trail == nil:
-		return false
-	case c.breaksTrail(st):
-		return c.awaitsElements()
+		return starts
+	case c.awaitsMapForMail(), c.breaksTrail(st) && c.awaitsElements():
+		return waits
 	case !pops:
-		return false
+		return starts
 	}
 	c.takeTrail()
 	t := c.trailing.trail
 	if t == nil {
-		return false
+		return starts
 	}
 	switch t.MaySpill = true; {
 	case t.Whole() || c.repeats() || c.state.Subscribed:
-	case !c.quiet():
-		return c.awaitsQuiet()
-	default:
+	case c.quiet():
 		c.beginAtPop()
+	default:
+		due := c.awaitQuiet().Add(c.Timeout() * 11 / 10) // by when a command that is ahead of it in an outage has been given up
+		if st.spec.Blocks() {                            // which takes a round trip of its own in any case
+			return waits
+		}
+		if c.worker.Now >= due {
+			return expires
+		}
+		c.task.RunBy(due)
+		return waits
 	}
-	return false
+	return starts
 }
 
-// awaitsElements is awaitsTrail for a command that would break the trail.
-func (c *client) awaitsElements() bool {
+// guardsElements reports whether to break the trail could lose an element.
+func (c *client) guardsElements() bool {
 	t := c.trailing.trail
-	return t.Whole() && t.MaySpill && !c.gone && c.pops+c.elementBytes > 0 && c.awaitsQuiet()
+	return t.Whole() && t.MaySpill && !c.gone && c.pops+c.elementBytes > 0
 }
 
-func (c *client) awaitsQuiet() bool {
-	if !c.mayWaitForTrail() {
+// awaitsElements reports whether a command that would break the trail must wait, and if so arranges for it to be offered again.
+func (c *client) awaitsElements() bool {
+	if !c.guardsElements() {
 		return false
 	}
+	c.awaitQuiet()
+	return true
+}
+
+// awaitQuiet has the next command offered again once the replies before it are written. It returns when its pipeline
+// began to be delayed so.
+func (c *client) awaitQuiet() (since host.Instant) {
 	if c.tail != nil {
 		c.tail.EndsBatch = true
 	} else {
 		c.batchEnded = true
 	}
+	t, d, now := c.trailing.trail, &c.trailing.delay, c.worker.Now
+	lapsed := !c.trailing.waits && now.Sub(d.last) > c.Timeout()/4
+	if lapsed || t.Mark(c.Socket.Buffered()).Input >= d.end || d.since < c.pipelineSince() {
+		*d = delay{since: now, end: math.MaxUint64}
+	}
 	c.trailing.waits = true
-	c.task.RunBy(c.pipelineSince().Add(c.worker.Config.Timeout / 4))
-	return true
+	if !c.Socket.Arriving() {
+		d.end = min(d.end, t.Mark(0).Input)
+	}
+	return d.since
 }
 
 // beginAtPop begins the trail at the next command, or at the start of the transaction that that is in.

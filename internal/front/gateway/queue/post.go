@@ -6,6 +6,7 @@ import (
 
 	"example.com/baton/internal/front/gateway/admit"
 	"example.com/baton/internal/front/gateway/errtext"
+	"example.com/baton/internal/front/gateway/moving"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/front/resp"
@@ -68,11 +69,21 @@ func (l *letters) Jammed(h host.Host) bool {
 
 // Post sends mail home, and calls done once all of it is answered. Mail is owed if its transaction is saved, so
 // that a home which is at a limit must take it all the same.
-func (a *Account) Post(mail pubsub.Mail, owed bool, done func(outcome []byte)) *Post {
+func (a *Account) Post(mail pubsub.Mail, owed bool, done func(outcome []byte)) {
 	p := &Post{verb: once.Write, left: 1, done: done}
 	if owed {
 		p.verb = once.Post
 	}
+	a.post(p, mail, moving.Step{})
+}
+
+// Publish is Post for a client's PUBLISH. The client is told of its letter's number, as of a write's.
+func (a *Account) Publish(r *Request, mail pubsub.Mail, done func(outcome []byte)) {
+	r.Sending.Post = &Post{verb: once.Write, left: 1, done: done, Publish: r}
+	a.post(r.Sending.Post, mail, r.Step)
+}
+
+func (a *Account) post(p *Post, mail pubsub.Mail, step moving.Step) {
 	for m, args := range mail.All() {
 		home := pubsub.Home(m.Sharded, m.Channel)
 		q := a.QueueFor(home)
@@ -83,12 +94,11 @@ func (a *Account) Post(mail pubsub.Mail, owed bool, done func(outcome []byte)) *
 		}
 		r := a.Pool.NewRequest(once.Write)
 		r.Buf, r.Args = host.AppendLong(once.AppendNumber(r.Buf, 3), args), 4
-		r.Kind, p.letter = admit.KindOf(home, true), r
+		r.Kind, r.Step, p.letter = admit.KindOf(home, true), step, r
 		q.Load(r, a.Turns.Weigh(r.Kind, len(r.Buf)))
 		q.addLetter(r, p)
 	}
 	p.take(nil)
-	return p
 }
 
 // PostParcel is post for a parcel of a partition's. None of it is ever given up, since a home that took a later stamp

@@ -549,5 +549,7 @@ func (q *Queue) setNumber(r *Request, number uint64) {
 	r.Number = number
 	if r.Client != nil {
 		r.Client.NoteNumber(q, r)
+	} else if r.post != nil && r.post.Publish != nil {
+		r.post.Publish.Client.NoteNumber(q, r)
 	}
 }
