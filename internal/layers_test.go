@@ -25,7 +25,7 @@ var layers = []string{
 	"control/placement front/command cluster/peer storage/history storage/journal storage/scrub",
 	"control/consensus control/finder front/conn front/multi front/news front/pubsub",
 	"replica/ledger replica/log",
-	"replica/bookings replica/clock replica/files replica/names replica/waits",
+	"replica/bookings replica/clock replica/files replica/keys replica/names replica/waits",
 	"replica/tables replica/upkeep",
 	"control/controller replica/partition",
 	"front/gateway/errtext front/gateway/moving front/gateway/span",
@@ -51,7 +51,7 @@ var stateMachines = []string{
 	"front/gateway/report", "front/gateway/spread", "front/gateway/topics",
 	"front/gateway", "front/hub", "front/multi", "front/pubsub", "platform/diskguard", "platform/loop", "cluster/peer", "platform/scheduler",
 	"front/across", "replica/files", "replica/ledger", "replica/log", "replica/names", "replica/partition", "replica/tables", "replica/replication",
-	"replica/bookings", "replica/clock", "replica/upkeep", "replica/waits",
+	"replica/bookings", "replica/clock", "replica/keys", "replica/upkeep", "replica/waits",
 	"storage/blockfile", "storage/clockfile", "storage/frame", "storage/history", "storage/journal", "replica/keeper", "storage/record", "storage/scrub", "storage/spare",
 }
 

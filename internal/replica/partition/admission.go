@@ -27,7 +27,7 @@ func (c *Copy) admitJob(class admit.Class, r *Request) Verdict {
 	if v.Outcome == Go && c.lead.desk != nil {
 		v = c.lead.outwaitLoan(r)
 	}
-	if v.Outcome == Go && (c.keysLent() || c.line != nil) {
+	if v.Outcome == Go && (c.keys.Lent() || c.line != nil) {
 		v = c.keysFor(r)
 	}
 	return v
@@ -54,14 +54,14 @@ func (c *Copy) shortageIsStale() bool {
 // shortage is the one that a job runs under, which includes its database's own limit.
 func (c *Copy) shortage() admit.Shortage {
 	s := c.lead.full
-	if limit := c.lead.limit; s == admit.None && limit != 0 && c.data.Exceeds(limit) {
+	if limit := c.lead.limit; s == admit.None && limit != 0 && c.keys.Store.Exceeds(limit) {
 		return admit.Memory
 	}
 	return s
 }
 
 func (c *Copy) hasDueKeys(r *Request) bool {
-	due := c.sizes.nextDeadline
+	due := c.sizes.NextDeadline
 	return due != 0 && due <= c.timeMs(r.NowMs, r.Now)
 }
 

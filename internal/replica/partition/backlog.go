@@ -45,9 +45,9 @@ func (c *Copy) backlogBytes() int { return backlogRecords * cmp.Or(c.env.LongByt
 func (f *Intake) backlog() backlog {
 	c := f.copy
 	switch least := c.backlogBytes(); {
-	case f.state != live || !c.keysLent() || c.log.BytesAfter(c.applied, least) < least:
+	case f.state != live || !c.keys.Lent() || c.log.BytesAfter(c.keys.Applied(), least) < least:
 		return noBacklog
-	case f.goal != 0 && c.log.BytesAfter(c.applied, f.goal+1) > f.goal:
+	case f.goal != 0 && c.log.BytesAfter(c.keys.Applied(), f.goal+1) > f.goal:
 		return pauseWrites
 	}
 	return someBacklog
@@ -61,7 +61,7 @@ func (f *Intake) gain(bytes int) {
 		f.gaining = gaining{}
 		return
 	}
-	waiting := c.log.BytesAfter(c.applied, 1<<62)
+	waiting := c.log.BytesAfter(c.keys.Applied(), 1<<62)
 	f.gaining = gaining{goal: max(min(cmp.Or(f.goal, waiting), waiting+bytes)-bytes/2, waiting-c.backlogBytes(), 1), again: true}
 }
 

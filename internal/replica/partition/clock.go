@@ -88,7 +88,7 @@ func (c *Copy) logTime(toldMs int64, lane *frame.Lane) {
 	if toldMs > c.log.TimeMs {
 		c.useLane(lane)
 		c.write(record.Finish(record.Start(nil), record.KindChanges, c.log.Last.Seq, toldMs))
-		c.setApplied(c.log.Last.Index, c.log.Last.Index)
+		c.keys.Wrote(&c.log, false)
 	}
 }
 

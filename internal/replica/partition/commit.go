@@ -118,25 +118,25 @@ func (t *Txn) endWrite(g *Gate) {
 	if t.tied() {
 		r.MarkTie()
 	}
-	c.requireCurrentKeys()
+	c.keys.RequireCurrent()
 	c.useLane(t.Lane)
 	if c.write(r); t.tied() {
 		t.noteTie()
 	}
-	c.setApplied(c.log.Last.Index, c.log.Last.Index)
+	long := len(r) > c.longBytes()
+	c.keys.Wrote(&c.log, long)
 	if changes > 0 {
-		t.Tx.Commit(c.applied)
+		t.Tx.Commit(c.keys.Applied())
 	} else {
 		t.Tx.Abort()
 	}
-	if c.tooLong(len(r)) {
-		c.largeWrite = c.applied
+	if long {
 		c.awaitFrames() // so that its memory and its undo are freed without delay
 	}
 	g.afterWrite(c)
 	g.slot = t.ownSlot()
 	if t.mails() {
-		g.mail = c.applied
+		g.mail = c.keys.Applied()
 		c.awaitFrames() // so that it is posted as soon as it is saved
 	}
 	if changes > 0 {
@@ -149,18 +149,18 @@ func (t *Txn) announce(r record.Record) {
 	c, l := t.copy, t.lead
 	switch {
 	case !t.wide:
-		l.writes[t.ownSlot()] = c.applied
+		l.writes[t.ownSlot()] = c.keys.Applied()
 	case len(t.slots) == 0:
-		l.swept = c.applied
+		l.swept = c.keys.Applied()
 	default:
 		for _, slot := range t.slots {
-			l.writes[slot&(len(l.writes)-1)] = c.applied
+			l.writes[slot&(len(l.writes)-1)] = c.keys.Applied()
 		}
 	}
 	if !l.watches.Empty() {
-		l.watches.Touch(r, c.applied)
+		l.watches.Touch(r, c.keys.Applied())
 	}
 	if !l.waiters.Empty() {
-		c.wakes = l.waiters.Call(r, c.data, c.wakes)
+		c.wakes = l.waiters.Call(r, c.keys.Store, c.wakes)
 	}
 }

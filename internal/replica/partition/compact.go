@@ -5,5 +5,5 @@ func (c *Copy) Compact() (more bool) {
 	ticket := &Ticket{copy: c}
 	ticket.lock()
 	defer ticket.unlock(false)
-	return c.data != nil && c.data.Compact()
+	return c.keys.Store != nil && c.keys.Store.Compact()
 }

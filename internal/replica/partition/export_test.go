@@ -127,14 +127,14 @@ func FirstMessageOnly(packet []byte) []byte {
 
 // PlantKey gives the copy a key that its log knows nothing of.
 func (c *Copy) PlantKey(key string) {
-	tx := c.data.Begin(0, nil)
+	tx := c.keys.Store.Begin(0, nil)
 	tx.SetString([]byte(key), []byte("v"), 0)
-	tx.Commit(c.applied)
+	tx.Commit(c.keys.Applied())
 }
 
 // Value returns a string as the copy's keys have it, saved or not.
 func (c *Copy) Value(key []byte) string {
-	tx := c.data.Begin(0, nil)
+	tx := c.keys.Store.Begin(0, nil)
 	defer tx.Abort()
 	return string(tx.Get(key).Bytes())
 }

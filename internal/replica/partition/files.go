@@ -5,7 +5,6 @@ import (
 
 	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/storage/history"
-	"example.com/baton/internal/storage/record"
 )
 
 var errMissingSnapshot = fmt.Errorf("%w: the snapshot is missing", blockfile.ErrCorrupt)
@@ -13,8 +12,6 @@ var errMissingSnapshot = fmt.Errorf("%w: the snapshot is missing", blockfile.Err
 // care is what a copy's keys have to do with its files. It ends when they are replaced.
 type care struct {
 	snapshotting *Snapshotting
-	// misfit is the record after the last run that could not all be applied, or 0 (unfit.go).
-	misfit record.Index
 	// revoked says that the last refill lost its fresh snapshot.
 	revoked bool
 }
@@ -44,7 +41,7 @@ func (f Flush) Finish(pieces []history.Piece) {
 	defer c.unlock()
 	l := &c.log
 	c.files.TakePieces(l, pieces, f.cuts)
-	if c.applied < l.Saved {
+	if c.keys.Applied() < l.Saved {
 		c.apply()
 	}
 	l.Evict(c.evictable())

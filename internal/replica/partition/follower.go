@@ -278,12 +278,12 @@ func (c *Copy) ReadLog(epoch record.Epoch, from record.Index) (s files.Stretch, 
 func (c *Copy) evictable() record.Index {
 	const mostSpared = 1 << 20
 	if c.lead == nil || c.lead.fillsEnd == 0 {
-		return c.applied
+		return c.keys.Applied()
 	}
 	end := c.lead.fillsEnd
 	c.lead.fillsEnd = 0
 	if c.log.ChunkBytes > mostSpared || c.log.LargeBytes > 0 {
-		return c.applied
+		return c.keys.Applied()
 	}
-	return min(c.applied, end-1)
+	return min(c.keys.Applied(), end-1)
 }

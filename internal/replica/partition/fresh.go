@@ -120,7 +120,7 @@ func (c *Copy) maySnapshot() bool {
 // revokeFresh ends a fresh snapshot, if there is one and the keys are not lent.
 func (c *Copy) revokeFresh() {
 	f := &c.care
-	if s := f.snapshotting; s != nil && s.revocable && !c.keysLent() {
+	if s := f.snapshotting; s != nil && s.revocable && !c.keys.Lent() {
 		s.keys.Close()
 		s.spoiled, f.snapshotting, f.revoked = true, nil, true
 		c.wakeWaiters()

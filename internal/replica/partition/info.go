@@ -99,8 +99,8 @@ func (c *Copy) Info(m *partmap.Map) (info Info, leads bool) {
 	}
 	info = Info{Partition: c.id, Epoch: c.seal, Seq: c.log.SavedPoint().Seq, Problem: c.problem(m), Streams: len(c.streams)}
 	sizes := c.lookAtKeys()
-	info.Keys, info.Expiring = sizes.keys, sizes.expiring
-	info.Bytes = sizes.bytes
+	info.Keys, info.Expiring = sizes.Keys, sizes.Expiring
+	info.Bytes = sizes.Bytes
 	for _, f := range c.lead.required {
 		info.ReplicaLag = max(info.ReplicaLag, c.log.Last.Index-max(f.acked, c.log.Saved))
 	}

@@ -7,6 +7,7 @@ import (
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/replica/files"
+	"example.com/baton/internal/replica/keys"
 	"example.com/baton/internal/replica/log"
 	"example.com/baton/internal/storage/record"
 )
@@ -137,7 +138,7 @@ func (c *Copy) startIntake(in *Inlet, epoch record.Epoch, now host.Instant) *Int
 // waits for the epoch's map, which tells it whether it may ask for a refill.
 func (f *Intake) mayAnswer() bool {
 	c := f.copy
-	return c.keysOwner != swap && c.mayFollow(f.epoch) && (!c.unfit() || c.entry.Epoch == f.epoch)
+	return c.keys.Owner() != keys.Swap && c.mayFollow(f.epoch) && (!c.unfit() || c.entry.Epoch == f.epoch)
 }
 
 // recentBranches leaves out those before the saved point. They could only lead to a refill, as finding none does.
@@ -212,7 +213,7 @@ func (f *Intake) pull(out []byte) []byte {
 	switch l := &c.log; {
 	case c.follow != f:
 		m.Kind = Leave
-	case c.keysOwner == swap, f.state == unopened && !f.mayAnswer():
+	case c.keys.Owner() == keys.Swap, f.state == unopened && !f.mayAnswer():
 		return out
 	case f.state == unopened:
 		m.Kind, m.Index, m.Saved, m.Body = Position, l.Last.Index, l.Saved, appendBranches(nil, c.recentBranches())

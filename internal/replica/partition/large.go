@@ -38,7 +38,7 @@ func (c *Copy) burdens() bool { return c.env.Burdened(1) && c.log.LargeBytes > 0
 // unburden frees the large records that the last checkpoint had to leave, since there may be no next one until it has.
 func (c *Copy) unburden() {
 	if c.burdens() {
-		c.log.Evict(c.applied)
+		c.log.Evict(c.keys.Applied())
 	}
 }
 

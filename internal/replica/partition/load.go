@@ -58,7 +58,7 @@ func (c *Copy) loadSnapshot(disk host.Disk) error {
 	}
 	defer s.Close()
 	c.files.Base.Generation = s.Generation
-	keys := c.newStore()
+	keys := c.env.newStore(c.id)
 	for {
 		block, err := s.Next()
 		if errors.Is(err, io.EOF) {
@@ -102,7 +102,7 @@ func (c *Copy) loadPieces(disk host.Disk, pieces []history.Piece, saved *record.
 		}
 		c.replay(&frame.Entry{First: p.First, Previous: p.Previous, Saved: p.Saved, Run: run}, saved)
 		l.Attach(p)
-		l.Evict(c.applied)
+		l.Evict(c.keys.Applied())
 	}
 	return nil
 }
@@ -138,7 +138,10 @@ func (c *Copy) replay(e *frame.Entry, saved *record.Index) {
 
 // Distrust marks a copy that loaded well, but may lack its newest records. The caller then writes a snapshot, which
 // stores the mark. The copy keeps its history, but until it is a member again a recovery treats it as damaged.
-func (c *Copy) Distrust() { c.files.Damaged, c.care.misfit = true, 0 }
+func (c *Copy) Distrust() {
+	c.files.Damaged = true
+	c.keys.Accept()
+}
 
 // Salvage cuts a damaged copy back to what is known to be saved, and marks it as Distrust does. It starts a new
 // generation, so that once the caller has written a snapshot, the copy's older files are ignored.
@@ -147,7 +150,7 @@ func (c *Copy) Salvage() {
 	defer c.finishLoading()
 	c.cut(c.log.Saved)
 	c.files.Damaged = true
-	base, keys := c.baseAt(c.applied), c.keys()
-	base.Generation, c.data = base.Generation+1, nil
+	base, keys := c.baseAt(c.keys.Applied()), c.keys.Made()
+	base.Generation, c.keys.Store = base.Generation+1, nil
 	c.replace(&base, keys)
 }

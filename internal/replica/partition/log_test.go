@@ -40,7 +40,7 @@ func TestLogAgreesWithASlice(t *testing.T) {
 				branch()
 			case 1, 2:
 				l.Saved = between(l.Saved, l.Last.Index)
-				c.applied = l.Saved
+				c.keys.Wrote(&log.Log{Last: record.Point{Index: l.Saved}}, false) // the bodies are no changes
 			case 3, 4:
 				if finish != nil {
 					finish()

@@ -135,8 +135,8 @@ func (c *Copy) StartSettingAside() (*SettingAside, error) {
 		Cluster: uint64(settings.Cluster), History: uint64(settings.History), Partitions: settings.Partitions, Partition: c.id,
 		Kept: kept, Unsure: unsure, Last: l.Last, LastMs: l.TimeMs, Branches: slices.Clone(l.Branches), Base: s.base,
 	}
-	next := c.applied + 1
-	if applied, _ := l.At(c.applied); max(kept, l.Floor().Seq) < applied.Seq {
+	next := c.keys.Applied() + 1
+	if applied, _ := l.At(c.keys.Applied()); max(kept, l.Floor().Seq) < applied.Seq {
 		next, _ = l.Seek(max(kept, l.Floor().Seq))
 	}
 	for next <= l.Last.Index {

@@ -161,11 +161,11 @@ func (x *search) present(a *anchor) error {
 		return ErrForgotten
 	}
 	defer ticket.unlock(false)
-	if a.index = c.applied; x.check() != "" {
+	if a.index = c.keys.Applied(); x.check() != "" {
 		return ErrForgotten
 	}
 	for _, key := range x.Keys {
-		if value, ok := c.data.PeekString([]byte(key)); ok && x.missing[key] {
+		if value, ok := c.keys.Store.PeekString([]byte(key)); ok && x.missing[key] {
 			a.copy(key, value)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/replica/keys"
 	"example.com/baton/internal/replica/upkeep"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
@@ -34,13 +35,13 @@ func (c *Copy) SnapshotNeed() Need {
 	c.lock()
 	defer c.unlock()
 	f := &c.files
-	if c.data == nil {
+	if c.keys.Store == nil {
 		return Need{Urgent: f.Rewrite}
 	}
 	urgent := f.Rewrite || slices.ContainsFunc(c.streams, (*Stream).awaitsSnapshot)
 	sizes, staleMs := c.lookAtKeys(), earlierMs(c.tables.Outbox.StaleMs(f.Mail, f.Base.Index), c.tables.Book.StaleMs(f.Ledger, f.Base.Index))
 	return Need{
-		ReplayBytes: f.ReplayBytes, DataBytes: sizes.bytes, SnapshotBytes: f.SnapshotBytes, NextBytes: sizes.fileBytes,
+		ReplayBytes: f.ReplayBytes, DataBytes: sizes.Bytes, SnapshotBytes: f.SnapshotBytes, NextBytes: sizes.FileBytes,
 		KeptBytes: f.Readers.KeptBytes(), Urgent: urgent, Sending: c.care.snapshotting != nil, ReplyMs: earlierMs(f.ReplyMs, staleMs),
 	}
 }
@@ -82,7 +83,7 @@ func (c *Copy) ReadyForSnapshot() bool {
 	c.lock()
 	defer c.unlock()
 	c.apply()
-	return !c.keysLent() && c.maySnapshot()
+	return !c.keys.Lent() && c.maySnapshot()
 }
 
 // StartSnapshot fixes, in its turn, the state that a snapshot will hold. End it with Close.
@@ -95,7 +96,7 @@ func (c *Copy) StartSnapshot() (*Snapshotting, error) {
 		ticket.unlock(false)
 		return nil, ErrSpoiled
 	}
-	changed, mayBeLayer := c.keys().TakeChanged(), c.files.StartSnapshot() // first, so that the next layer has what this leaves out
+	changed, mayBeLayer := c.keys.Made().TakeChanged(), c.files.StartSnapshot() // first, so that the next layer has what this leaves out
 	s := c.startSnapshotAt(ticket, c.snapshotPoint())
 	if mayBeLayer {
 		s.changed = changed
@@ -107,13 +108,13 @@ func (c *Copy) StartSnapshot() (*Snapshotting, error) {
 // snapshotPoint is the last record that a snapshot for the file would hold. It leaves out a tail that may never be saved.
 func (c *Copy) snapshotPoint() record.Index {
 	if c.serving() {
-		return max(c.applied, c.log.Saved)
+		return max(c.keys.Applied(), c.log.Saved)
 	}
 	return c.log.Saved
 }
 
 func (c *Copy) startSnapshot(ticket *Ticket) *Snapshotting {
-	return c.startSnapshotAt(ticket, c.applied)
+	return c.startSnapshotAt(ticket, c.keys.Applied())
 }
 
 // startSnapshotAt may let go of the lock, as withKeysAt does.
@@ -220,7 +221,7 @@ func (c *Copy) newSwap(base history.Base, allowed func() bool) *Swap {
 	c.lock()
 	base.Generation, base.Damaged = c.files.Base.Generation+1, (c.files.Damaged || c.unfit()) && base.Index > 0
 	c.unlock()
-	return &Swap{copy: c, Base: base, Keys: c.newStore(), allowed: allowed}
+	return &Swap{copy: c, Base: base, Keys: c.env.newStore(c.id), allowed: allowed}
 }
 
 // NewRefill returns a swap for the snapshot of the active that f follows.
@@ -277,7 +278,7 @@ func (s *Swap) Start() error {
 		return ErrEpochChanged
 	}
 	f.Renaming = true
-	c.lendKeys(swap)
+	c.lendKeys(keys.Swap)
 	return nil
 }
 
@@ -292,7 +293,7 @@ func (s *Swap) Finish() {
 }
 
 func (c *Copy) endSwap() {
-	c.takeKeysBack(swap)
+	c.takeKeysBack(keys.Swap)
 	if c.follow != nil && c.follow.state == unopened {
 		c.follow.list()
 	}
@@ -307,22 +308,18 @@ func (s *Swap) Discard() {
 	}
 }
 
-func (c *Copy) replace(base *history.Base, keys *store.Store) {
+func (c *Copy) replace(base *history.Base, data *store.Store) {
 	if s := c.care.snapshotting; s != nil {
 		s.spoiled = true
 		s.keys.Close()
-	}
-	if c.data != nil {
-		c.data.Close()
 	}
 	if c.log.Saved > 0 {
 		c.former.branches, c.former.saved = slices.Clone(c.log.Branches), c.log.Saved
 	}
 	c.log.Reset(base)
-	c.setApplied(base.Index+1, base.Index)
-	c.data, c.undo, c.undoBytes, c.largeWrite = keys, false, 0, 0
+	c.keys.Replace(&c.log, data)
 	c.tables.Reset(base)
-	c.sizes = sizes{bytes: keys.Bytes(), fileBytes: keys.SnapshotBytes(), stale: true}
-	c.files.Replace(base, keys.SnapshotBytes())
+	c.sizes = keys.Sizes{Bytes: data.Bytes(), FileBytes: data.SnapshotBytes(), Stale: true}
+	c.files.Replace(base, data.SnapshotBytes())
 	c.care, c.retention = care{}, upkeep.Retention{}
 }

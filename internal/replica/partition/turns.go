@@ -22,6 +22,7 @@ import (
 
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/replica/keys"
 )
 
 const (
@@ -59,7 +60,7 @@ func (c *Copy) keysFor(r *Request) Verdict {
 		c.passOverAbsent(r.Now)
 	}
 	switch l := c.line; {
-	case c.keysLent():
+	case c.keys.Lent():
 		if c.parked = append(c.parked, r.Waker); r.Overdue && (l == nil || !l.called[r.Waker]) {
 			l = c.joinLine()
 			l.next = append(l.next, r.Waker)
@@ -83,7 +84,7 @@ func (c *Copy) keysFor(r *Request) Verdict {
 
 func (c *Copy) passOverAbsent(now host.Instant) {
 	switch l := c.line; {
-	case l == nil || c.keysLent() || len(l.called) == 0:
+	case l == nil || c.keys.Lent() || len(l.called) == 0:
 	case l.calledUntil == 0:
 		l.calledUntil = now.Add(callPatience)
 	case now >= l.calledUntil:
@@ -95,7 +96,7 @@ func (c *Copy) passOverAbsent(now host.Instant) {
 
 // nextTurn follows each use of the keys that others may have waited for.
 func (c *Copy) nextTurn() {
-	if c.keysLent() {
+	if c.keys.Lent() {
 		return
 	}
 	if l := c.line; l != nil && len(l.called) == 0 {
@@ -124,7 +125,7 @@ func (c *Copy) nextTurn() {
 }
 
 func (c *Copy) reserve(t *Ticket) {
-	c.lendKeys(reserved)
+	c.lendKeys(keys.Reserved)
 	l := c.joinLine()
 	l.reservedFor, l.threadWent = t, true
 }
@@ -138,7 +139,7 @@ func (c *Copy) reservedFor(t *Ticket) bool {
 func (c *Copy) redeem(t *Ticket) {
 	if c.reservedFor(t) {
 		c.line.reservedFor = nil
-		c.regainKeys(reserved)
+		c.regainKeys(keys.Reserved)
 	}
 }
 
@@ -152,7 +153,7 @@ type Ticket struct {
 // Reserve blocks until the keys are reserved for the caller. End the turn, whether or not a Request has redeemed it.
 func (c *Copy) Reserve() *Ticket {
 	t := &Ticket{copy: c}
-	if c.lock(); c.keysLent() || c.line != nil {
+	if c.lock(); c.keys.Lent() || c.line != nil {
 		t.wait(host.Never)
 	} else {
 		c.reserve(t)
@@ -207,7 +208,7 @@ func (t *Ticket) lock() { t.lockBy(host.Never) }
 func (t *Ticket) lockBy(until host.Instant) (locked bool) {
 	c := t.copy
 	c.lock()
-	for c.redeem(t); c.keysLent(); c.redeem(t) {
+	for c.redeem(t); c.keys.Lent(); c.redeem(t) {
 		if !t.wait(until) {
 			c.unlock()
 			return false
@@ -219,7 +220,7 @@ func (t *Ticket) lockBy(until host.Instant) (locked bool) {
 // lockWhen is lock for a step that must also wait until ready, which may lend the keys, reports true. It gives up after Deadline.
 func (t *Ticket) lockWhen(ready func() bool) (locked bool) {
 	c := t.copy
-	for t.lock(); !ready() || c.keysLent(); t.lock() {
+	for t.lock(); !ready() || c.keys.Lent(); t.lock() {
 		c.nextTurn()
 		inTime := c.await(Deadline, ready)
 		if c.unlock(); !inTime {

@@ -8,6 +8,7 @@ import (
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/replica/admit"
+	"example.com/baton/internal/replica/keys"
 	"example.com/baton/internal/replica/ledger"
 	"example.com/baton/internal/storage/frame"
 	"example.com/baton/internal/storage/record"
@@ -116,16 +117,15 @@ func (c *Copy) Begin(t *Txn, slot int, class admit.Class, r *Request) Verdict {
 		c.unlock()
 		return v
 	}
-	c.requireCurrentKeys()
-	if class.Writes() && c.unreleased {
-		c.unreleased = false
-		c.data.Release(c.log.Saved)
+	c.keys.RequireCurrent()
+	if class.Writes() {
+		c.keys.Release(c.log.Saved)
 	}
 	s := c.shortage()
 	t.Full, t.Refused = s.Cause(), admit.Decide(class, s, r.Shared) == admit.Refuse
 	t.copy, t.lead, t.class, t.began = c, c.lead, class, r.Now
 	t.slot, t.wide = slot, slot == AnySlot || r.Wide
-	t.Tx = c.data.Begin(c.timeMs(r.NowMs, r.Now), record.Start(t.buf))
+	t.Tx = c.keys.Store.Begin(c.timeMs(r.NowMs, r.Now), record.Start(t.buf))
 	if t.Tx.Limit, t.Tx.Told = c.lead.limit, &c.told; c.lead.desk != nil {
 		t.Tx.Held, t.loanWait = c.lead.desk.Held(), r.LoanWait
 		t.long = r.Ticket != nil
@@ -141,7 +141,7 @@ func (c *Copy) Begin(t *Txn, slot int, class admit.Class, r *Request) Verdict {
 func (t *Txn) Detach() {
 	t.cancelled.Store(false)
 	t.detachedAs = writeName{t.outcome.ID, t.outcome.Number}
-	t.copy.lendKeys(longCommand)
+	t.copy.lendKeys(keys.LongCommand)
 	t.copy.longCommand = t
 	t.copy.unlock()
 }
@@ -171,7 +171,7 @@ func (t *Txn) end() {
 		t.buf = nil
 	}
 	if c.longCommand == t {
-		c.takeKeysBack(longCommand)
+		c.takeKeysBack(keys.LongCommand)
 	} else if c.line != nil {
 		c.nextTurn()
 	}
@@ -226,11 +226,11 @@ func (c *Copy) Expire(t *Txn, r *Request, g *Gate) (bytes int, more bool, v Verd
 	if v = c.Begin(t, AnySlot, admit.Change, r); v.Outcome != Go {
 		return 0, false, v
 	}
-	keys := 128
+	most := 128
 	if c.line != nil { // its next turn may be far off
-		keys *= 8
+		most *= 8
 	}
-	more = t.Tx.ExpireDue(keys)
+	more = t.Tx.ExpireDue(most)
 	changes, _ := t.Tx.Changes()
 	if t.Commit(false, g) != nil {
 		return 0, false, v

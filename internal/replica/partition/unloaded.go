@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/replica/keys"
 	"example.com/baton/internal/replica/log"
 	"example.com/baton/internal/storage/frame"
 	"example.com/baton/internal/storage/history"
@@ -27,7 +28,7 @@ type unloaded struct {
 func (c *Copy) AwaitLoad(entries []frame.Entry) {
 	c.lock()
 	defer c.unlock()
-	c.lendKeys(swap)
+	c.lendKeys(keys.Swap)
 	c.unloaded.Store(&unloaded{journalled: slices.Clone(entries)})
 }
 
@@ -46,8 +47,8 @@ func (c *Copy) Adopt(loaded *Copy, now host.Instant) {
 	c.lock()
 	defer c.unlock()
 	c.log, c.tables, c.files, c.care = loaded.log, loaded.tables, loaded.files, loaded.care
-	c.data, c.sizes = loaded.data, sizes{stale: true}
-	c.setApplied(1, loaded.applied)
+	c.keys.Adopt(&c.log, &loaded.keys)
+	c.sizes = keys.Sizes{Stale: true}
 	c.takeCarried(c.unloaded.Load().carried)
 	if loaded.seal == c.seal && c.lead != nil { // the log has a branch of this epoch already, from a forgotten line of maps
 		c.seal--

@@ -47,7 +47,7 @@ func (t *Txn) leaveExpiries(detached bool, g *Gate) error {
 
 // noteLeftExpiries lets a replica that takes over know that its active's reads may have left some.
 func (c *Copy) noteLeftExpiries(t *Tick) {
-	due := c.sizes.nextDeadline
+	due := c.sizes.NextDeadline
 	if due != 0 && due <= t.NowMs && slices.ContainsFunc(c.entry.Set, func(m partmap.Member) bool { return readsLackRoom(t.Full(m.Node)) }) {
 		c.goneMs = max(c.goneMs, t.NowMs)
 	}
@@ -62,7 +62,7 @@ func (c *Copy) OweDueExpiries() {
 
 // owesExpiries reports whether a write must wait for any.
 func (c *Copy) owesExpiries() bool {
-	due := c.data.NextDeadline()
+	due := c.keys.Store.NextDeadline()
 	return due != 0 && due <= c.goneMs && admit.Decide(admit.Change, c.lead.full, false) == admit.Run
 }
 

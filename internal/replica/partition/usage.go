@@ -23,9 +23,9 @@ func (c *Copy) Usage() (u Usage, leads bool) {
 		return u, false
 	}
 	s := c.lookAtKeys()
-	u = Usage{Keys: s.keys, Expiring: s.expiring, Bytes: s.bytes, NextDeadline: s.nextDeadline, Seq: c.log.Last.Seq, Lent: c.keysLent()}
-	if c.data != nil && !u.Lent {
-		u.Commands = c.data.Commands()
+	u = Usage{Keys: s.Keys, Expiring: s.Expiring, Bytes: s.Bytes, NextDeadline: s.NextDeadline, Seq: c.log.Last.Seq, Lent: c.keys.Lent()}
+	if c.keys.Store != nil && !u.Lent {
+		u.Commands = c.keys.Store.Commands()
 	}
 	return u, true
 }
@@ -43,15 +43,15 @@ func (c *Copy) CountKeys() (n KeyCount, ok bool) {
 	defer c.unlock()
 	switch {
 	case c.lead != nil:
-		n, ok = KeyCount{Epoch: c.seal, Seq: c.log.Last.Seq}, c.applied == c.log.Last.Index
+		n, ok = KeyCount{Epoch: c.seal, Seq: c.log.Last.Seq}, c.keys.Applied() == c.log.Last.Index
 	case c.role == replica:
-		n, ok = KeyCount{Seq: c.log.SavedPoint().Seq}, c.applied == c.log.Saved
+		n, ok = KeyCount{Seq: c.log.SavedPoint().Seq}, c.keys.Applied() == c.log.Saved
 	}
-	if !ok || c.undo {
+	if !ok || c.keys.OwesUndo() {
 		return n, false
 	}
 	s := c.lookAtKeys()
-	n.Keys, n.Expiring = s.keys, s.expiring
+	n.Keys, n.Expiring = s.Keys, s.Expiring
 	return n, true
 }
 
@@ -59,8 +59,8 @@ func (c *Copy) CountKeys() (n KeyCount, ok bool) {
 func (c *Copy) Inspect(look func(*store.Store)) (looked bool) {
 	c.lock()
 	defer c.unlock()
-	if looked = c.lead != nil && c.data != nil && !c.keysLent(); looked {
-		look(c.data)
+	if looked = c.lead != nil && c.keys.Store != nil && !c.keys.Lent(); looked {
+		look(c.keys.Store)
 	}
 	return looked
 }

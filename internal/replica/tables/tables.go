@@ -19,8 +19,6 @@ type Tables struct {
 	// Heeded is the last record whose saving matters to any of the rest, or 0 once that has been dealt with and there is
 	// no mail. Few records are such, and the others need not bring all this into the cache.
 	Heeded record.Index
-	// LastChange is a record after which the log changes no key.
-	LastChange record.Index
 
 	IDs    IDs
 	Names  names.Table
@@ -68,7 +66,6 @@ func (t *Tables) Note(i record.Index, r record.Record, saved record.Index) {
 
 // Cut forgets the records after keep, which are unsaved.
 func (t *Tables) Cut(keep record.Index) {
-	t.LastChange = min(t.LastChange, keep)
 	t.IDs.cut(keep)
 	t.Names.Cut(keep)
 	t.Outbox.cut(keep)
@@ -96,7 +93,7 @@ func (t *Tables) StoreIn(b *history.Base) {
 
 // Reset replaces the tables by a snapshot's.
 func (t *Tables) Reset(b *history.Base) {
-	t.Heeded, t.LastChange = b.Index, b.Index
+	t.Heeded = b.Index
 	t.IDs.reset(b.Requesters)
 	t.Names.Reset(b.Consumers)
 	t.LastMessage, t.channels = b.Index, channels{since: b.Index}

@@ -10,7 +10,7 @@ var _ = area([]bug{
 	{
 		name: "push-calls-no-waiter", test: "front/gateway.TestEachBlockingPopWaitsForItsElement",
 		family: "gateway", symptom: "P8 prompt",
-		edits: []edit{{"replica/partition/commit.go", "c.wakes = l.waiters.Call(r, c.data, c.wakes)", ""}},
+		edits: []edit{{"replica/partition/commit.go", "c.wakes = l.waiters.Call(r, c.keys.Store, c.wakes)", ""}},
 	},
 	{
 		name: "late-pop-is-called-a-timeout", test: "front/gateway.TestAPopThatOutlastsItsTimeoutStillGivesItsElement",

@@ -30,7 +30,7 @@ var _ = area([]bug{
 	{
 		name: "resumes-without-its-tail", test: "replica/partition.TestANewActiveRunsCommandsOnItsWholeLog",
 		odds:  unseen,
-		edits: []edit{{"replica/partition/lead.go", " && c.applyTail()", " && c.data != nil"}},
+		edits: []edit{{"replica/partition/lead.go", " && c.applyTail()", " && c.keys.Store != nil"}},
 	},
 	{
 		name: "reads-pass-the-branch-record", test: "replica/partition.TestAnActiveThatStaysRunsCommandsBeforeItsEpochOpens",

@@ -95,7 +95,7 @@ var _ = area([]bug{
 		name: "mail-escapes-unsaved", test: "front/gateway.TestAMessageWaitsUntilItsTransactionIsSaved",
 		family: "messages", symptom: "P9 saved",
 		edits: []edit{
-			{"replica/partition/commit.go", "g.mail = c.applied", "g.mail = c.applied; c.env.Mail.add(c, c, &c.mailOffered)"},
+			{"replica/partition/commit.go", "g.mail = c.keys.Applied()", "g.mail = c.keys.Applied(); c.env.Mail.add(c, c, &c.mailOffered)"},
 			{"replica/tables/posting.go", "if p.Index > saved {", "if false {"},
 		},
 	},

@@ -15,7 +15,7 @@ var _ = area([]bug{
 	{
 		name: "no-undo", test: "replica/partition.TestAbandonedWriteIsUndone",
 		symptom: "copies:|P2 replay|undo steps",
-		edits:   []edit{{"replica/partition/apply.go", "if c.undo {", "if false {"}},
+		edits:   []edit{{"replica/keys/apply.go", "if k.undo {", "if false {"}},
 	},
 	{
 		name:    "moved-for-a-write-that-ran",

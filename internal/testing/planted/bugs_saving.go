@@ -35,12 +35,14 @@ var _ = area([]bug{
 		name: "refill-undoes-the-tail", test: "replica/partition.TestARefillInALateEpochUndoesNoWrite",
 		family: "refills", symptom: "a command ran on keys at record",
 		edits: []edit{{"replica/partition/fresh.go", "func() bool { c.apply(); return true }", `func() bool {
-			if c.lead != nil && c.lead.phase == opening && c.applied > c.log.Saved && c.upkeep.snapshotting == nil {
-				c.applied, c.undo = c.log.Saved, true
+			if c.lead != nil && c.lead.phase == opening && c.keys.Applied() > c.log.Saved && c.care.snapshotting == nil {
+				saved := c.log
+				saved.Last.Index = saved.Saved
+				c.keys.Cut(&saved, -1)
 			}
 			c.apply()
 			return true
-		}`}},
+		}`}, {"replica/keys/keys.go", "k.lastChange = min(k.lastChange, keep)", "if bytes >= 0 { k.lastChange = min(k.lastChange, keep) }"}},
 	},
 	{
 		name: "trims-without-a-snapshot", test: "replica/keeper.TestRepeatedCrashesLoseNothingAcknowledged",
