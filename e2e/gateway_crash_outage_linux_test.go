@@ -2,13 +2,11 @@ package e2e_test
 
 import (
 	"strconv"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/redis/go-redis/v9"
 
-	"example.com/baton/internal/testing/known"
 	"example.com/baton/internal/testing/testcluster"
 )
 
@@ -26,7 +24,13 @@ func TestAPopOutlivesACrashInAGatewaysFirstSecond(t *testing.T) {
 	}
 }
 
-func TestAPopOutlivesACrashBesideAnOutage(t *testing.T) {
+func TestAPopOutlivesACrashBesideAnOutage(t *testing.T) { crashBesideAnOutage(t, false) }
+
+func TestAPopOutlivesTheCrashOfAGatewayThatAwaitsItsOutcome(t *testing.T) {
+	crashBesideAnOutage(t, true)
+}
+
+func crashBesideAnOutage(t *testing.T, twice bool) {
 	c, ctx := testcluster.New(t, testcluster.Options{Nodes: 1, Partitions: 1}), t.Context()
 	g := succeeds(c.StartGateway(ctx, testcluster.HandoverFlag, "--supervise", "--timeout=2s"))(t)
 	app := steadfast(t, redis.Options{Addr: g.Addr})
@@ -37,6 +41,9 @@ func TestAPopOutlivesACrashBesideAnOutage(t *testing.T) {
 	go func() { popped <- app.LPop(ctx, "jobs") }()
 	time.Sleep(300 * time.Millisecond) // for the pop to be sent on
 	crashAtOnce(t, g, pid)
+	if twice {
+		crashAtOnce(t, g, servingPid(t, g))
+	}
 	c.Node(0).Thaw()
 	got := <-popped
 	var left int64
@@ -48,18 +55,4 @@ func TestAPopOutlivesACrashBesideAnOutage(t *testing.T) {
 	if refused := redis.HasErrorPrefix(got.Err(), "UNAVAILABLE"); refused && left != 2 || !refused && (got.Val() != "first" || left != 1) {
 		t.Errorf("got %s, and %d are left", got, left)
 	}
-}
-
-// A watch holds the connection at the old gateway.
-func TestKnownIssueACrashInAHandoverClosesAConnectionThatPops(t *testing.T) {
-	_, g := replaceable(t, "--supervise")
-	ctx, app, pid := t.Context(), steadfast(t, redis.Options{Addr: g.Addr}), servingPid(t, g)
-	noError(t, app.RPush(ctx, "jobs", 1).Err())
-	noError(t, app.LPop(ctx, "jobs").Err())
-	noError(t, app.Do(ctx, "WATCH", "jobs").Err())
-	noError(t, syscall.Kill(g.Pid(), syscall.SIGUSR2))
-	soon(t, "the handover", func() bool { return servingPid(t, g) != pid })
-	noError(t, syscall.Kill(pid, syscall.SIGKILL))
-	err := app.LLen(ctx, "jobs").Err()
-	known.Issue(t, err != nil, "its next command got %v", err)
 }

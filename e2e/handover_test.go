@@ -496,9 +496,8 @@ func TestASupervisorReplacesItsGatewayAndEndsWithTheLast(t *testing.T) {
 	}
 
 	noError(t, g.Restart(ctx))
-	if runtime.GOOS == "linux" { // where it gives up at the third crash
-		crashAtOnce(t, g, servingPid(t, g))
-		crashAtOnce(t, g, servingPid(t, g))
+	if runtime.GOOS == "linux" { // where TestASupervisorGivesUpAtTheThirdEarlyCrashInARow holds instead
+		return
 	}
 	pid, wait := servingPid(t, g), g.ExpectExit(ctx)
 	noError(t, syscall.Kill(pid, syscall.SIGKILL))

@@ -28,11 +28,6 @@ A bundle of bare writes has one number for several commands, and so breaks its t
 
 [Three more](pops-ran-without-a-trail.md) were pops that ran without a trail.
 
-**Still open.** A server can mend each of these, so they are known issues, with cases.
-
-| Loss | What it would take |
-|---|---|
-| A crash in a handover, or during the salvage | The supervisor gives a store only to a gateway that it starts, and then closes its own copy. It would have to give one to a running gateway, and keep it until the connections have new trails. |
-| A client that is shed with replies to writes unread | Its reads' replies would have to be replaced by errors, which needs the output's boundaries. To spare it whole leaves memory unbounded. |
+A crash in a handover or a takeover has [its own file](a-crash-in-a-handover-lost-popped-elements.md), as have [pops that had no trail](pops-ran-without-a-trail.md).
 
 An element is also lost with the machine, on a TLS connection, and in the other cases that the manual lists under "Hiding a crash".

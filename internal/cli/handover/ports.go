@@ -25,6 +25,8 @@ const (
 	Successors Role = "handover"
 )
 
+var roles = []Role{Plain, Cluster, HTTP, Successors}
+
 // Ports holds a gateway's listening sockets. Each stays open until Close, whatever becomes of the listeners made of it.
 // The zero value has none.
 type Ports struct {
@@ -42,6 +44,15 @@ func (p *Ports) hold(role Role, addr string, socket system.Descriptor) {
 		p.held = map[Role]heldPort{}
 	}
 	p.held[role] = heldPort{addr, socket}
+}
+
+func (p *Ports) drop(name Role) (had bool) {
+	held, had := p.held[name]
+	if had {
+		held.socket.Close()
+		delete(p.held, name)
+	}
+	return had
 }
 
 // Open binds a port, unless it has been inherited. An empty address is no port.

@@ -22,6 +22,7 @@ const releaseTime = time.Second
 // Predecessor is the gateway that this process takes over from.
 type Predecessor struct {
 	wire     wire
+	keeper   *Keeper // or nil
 	scripts  []*message
 	briefing *moving.Briefing
 
@@ -41,7 +42,7 @@ type reader struct {
 }
 
 // Dial asks the gateway at path for its ports. It returns nil if none runs. That gateway serves on until TakeOver.
-func Dial(path string, ports *Ports) (*Predecessor, error) {
+func Dial(path string, ports *Ports, keeper *Keeper) (*Predecessor, error) {
 	if err := checkOwn(path); err != nil {
 		return nil, err
 	}
@@ -51,7 +52,7 @@ func Dial(path string, ports *Ports) (*Predecessor, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	p := &Predecessor{wire: wire{UnixConn: conn}, followed: map[*wire]*reader{}}
+	p := &Predecessor{wire: wire{UnixConn: conn}, keeper: keeper, followed: map[*wire]*reader{}}
 	if err := p.greet(ports); err != nil {
 		_ = conn.Close()
 		return nil, fmt.Errorf("the running gateway does not hand over: %w", err)
@@ -90,7 +91,7 @@ func (p *Predecessor) Prepare(g *gateway.Gateway, plaintext bool) error {
 		return err
 	}
 	p.scripts, p.briefing = nil, nil
-	return p.wire.say(&message{Ready: &ready{Plaintext: plaintext, Tickets: true}})
+	return p.wire.say(&message{Ready: &ready{Plaintext: plaintext, Tickets: true, Supervisor: p.keeper.supervisorName()}})
 }
 
 func loadScript(g *gateway.Gateway, m *message) {
@@ -138,7 +139,7 @@ func (p *Predecessor) hear(g *gateway.Gateway, w *wire, decide func(error)) erro
 	case err != nil:
 		return err
 	case m.Connection != nil:
-		take(g, w, m.Connection, socket)
+		p.take(g, w, m, socket)
 	case m.Elder:
 		conn, err := socket.UnixConn() // if it fails, that gateway drains its connections
 		if socket.Close(); err == nil {
@@ -192,19 +193,15 @@ func unlessEnded(err error) error {
 	return err
 }
 
-// take leaves the connection alone unless the predecessor is sure to hear that it is taken.
-func take(g *gateway.Gateway, w *wire, m *moving.Moved, socket system.Descriptor) {
-	if err := w.say(&message{Taken: true}); err != nil {
+// take leaves the connection alone unless it has claimed it, or else the predecessor is sure to hear that it is taken.
+func (p *Predecessor) take(g *gateway.Gateway, w *wire, m *message, socket system.Descriptor) {
+	kept := m.Kept != "" && m.Supervisor == p.keeper.supervisorName()
+	claimed := kept && p.keeper.claim(m.Kept, socket, m.Connection)
+	err := w.say(&message{Taken: true})
+	if claimed || !kept && err == nil {
+		adopt(g, m.Connection, socket)
+	} else {
 		socket.Close()
-		return
-	}
-	adopt(g, m, socket)
-}
-
-func adopt(g *gateway.Gateway, m *moving.Moved, socket system.Descriptor) {
-	conn, err := socket.Conn() // which fails if the client has gone meanwhile
-	if socket.Close(); err == nil {
-		g.Adopt(conn, m)
 	}
 }
 

@@ -4,10 +4,16 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.com/baton/client"
 	"example.com/baton/internal/front/gateway"
@@ -26,36 +32,85 @@ type Nodes struct {
 // outageTime is how long a connection that pops waits for its partitions. Even a full node keeps its replies so long.
 const outageTime = 10 * time.Minute
 
+// mostClaims is how many are on their way to the supervisor at once.
+const mostClaims = 64
+
 // orphan is a connection of a gateway that has crashed.
 type orphan struct {
+	name   Role
 	socket system.Descriptor
 	moved  *moving.Moved
 }
 
-// Salvage gives g the connections of a predecessor that has crashed, if there was one. It closes those whose trails are
-// broken, and those with a write whose outcome it has not learned when ctx ends. One that pops is left waiting for that instead.
-func (k *Keeper) Salvage(ctx context.Context, g *gateway.Gateway, nodes Nodes) (kept, waiting, closed int, err error) {
-	defer k.left.Close()
-	file, crashed := k.left.held[trailsName]
-	if !crashed {
-		return 0, 0, 0, nil
+// Salvaged counts the connections of gateways that have crashed.
+type Salvaged struct{ Kept, Waiting, Closed int }
+
+func (l Leavings) byAge() []string { return slices.Sorted(maps.Keys(l)) }
+
+// Salvage gives g the connections and scripts that other gateways have left. It closes those whose trails are broken,
+// and those with a write whose outcome it has not learned when ctx ends. One that pops is left waiting for that instead.
+// Until a connection is claimed or closed the supervisor keeps it, so g may crash too.
+func (k *Keeper) Salvage(ctx context.Context, g *gateway.Gateway, left Leavings, nodes Nodes) (count Salvaged, err error) {
+	var orphans []orphan
+	var scripts []trail.Script
+	var lastID uint64
+	for _, folder := range left.byAge() {
+		count.Closed += max(len(left[folder].held)-1, 0)
+		theirs, theirScripts, unreadable := k.read(folder, left[folder])
+		orphans, scripts, err = append(orphans, theirs...), append(scripts, theirScripts...), errors.Join(err, unreadable)
 	}
-	trails, unmap, err := openTrails(file.socket)
-	if err != nil {
-		return 0, 0, len(k.left.held) - 1, err
-	}
-	defer unmap()
 	var compiling sync.WaitGroup // beside the questions to the nodes, whose time is short
-	defer compiling.Wait()
 	compiling.Go(func() {
-		for _, left := range trails.LeftScripts() {
-			g.Scripts().Restore(script.Owner(left.Owner), left.Lasting, left.Source)
+		for _, s := range scripts {
+			g.Scripts().Restore(script.Owner(s.Owner), s.Lasting, s.Source)
 		}
 	})
-	var orphans []orphan
-	var lastID uint64
-	for name, held := range k.left.held {
-		slot, notSlot := strconv.Atoi(string(name))
+	for _, o := range orphans {
+		lastID = max(lastID, o.moved.Client.ID)
+	}
+	if len(left) > 0 {
+		g.NumberAfter(lastID)
+	}
+	known := k.Briefing().Nodes // the seeds may all have been retired
+	nodes.Addrs = slices.Concat(nodes.Addrs, known[:min(len(known), 8)])
+	later, waits := settleSome(ctx, seriesOf(orphans), nodes)
+	compiling.Wait()
+	late := slices.DeleteFunc(slices.Clone(orphans), func(o orphan) bool { return !waits[o.moved.Remains] })
+	count.Kept = k.join(g, slices.DeleteFunc(orphans, func(o orphan) bool { return waits[o.moved.Remains] }))
+	count.Waiting, count.Closed = len(late), count.Closed-count.Kept-len(late)
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), outageTime)
+		defer cancel()
+		settle(ctx, later, nodes)
+		k.join(g, late)
+		for folder := range left {
+			k.release(Role(folder + trailsName))
+		}
+	}()
+	return count, err
+}
+
+// read takes the connections that can be kept out of a store, and closes the rest.
+func (k *Keeper) read(folder string, store *Ports) (orphans []orphan, scripts []trail.Script, err error) {
+	memory := Role(folder + trailsName)
+	defer func() {
+		store.drop(memory)
+		for name := range store.held {
+			k.release(name)
+		}
+		store.Close()
+	}()
+	if !store.Has(memory) { // another gateway has seen to them all
+		return nil, nil, nil
+	}
+	trails, unmap, err := openTrails(store.held[memory].socket)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer unmap()
+	for name, held := range store.held {
+		var slot, serial int
+		_, notSlot := fmt.Sscanf(string(name), folder+connectionName, &slot, &serial)
 		read, written, gone := held.socket.Progress()
 		if notSlot != nil || gone != nil {
 			continue
@@ -65,52 +120,41 @@ func (k *Keeper) Salvage(ctx context.Context, g *gateway.Gateway, nodes Nodes) (
 			continue
 		}
 		if err := decoder.Unmarshal(m.Remains.State, m); err != nil {
-			return 0, 0, len(k.left.held) - 1, err
+			return orphans, nil, err
 		}
-		m.Input, m.Owed, lastID = m.Remains.Input, true, max(lastID, m.Client.ID)
-		orphans = append(orphans, orphan{held.socket, m})
+		m.Input, m.Owed = m.Remains.Input, true
+		orphans = append(orphans, orphan{name, held.socket, m})
+		delete(store.held, name)
 	}
-	err = g.Prepare(&moving.Briefing{LastID: lastID})
-	known := k.Briefing().Nodes // the seeds may all have been retired
-	nodes.Addrs = slices.Concat(nodes.Addrs, known[:min(len(known), 8)])
-	later, waits := settleSome(ctx, seriesOf(orphans), nodes)
-	compiling.Wait()
-	var late []orphan
+	return orphans, trails.LeftScripts(), nil
+}
+
+// join gives g the orphans whose writes are settled, and closes the rest.
+func (k *Keeper) join(g *gateway.Gateway, orphans []orphan) (adopted int) {
+	var claiming errgroup.Group
+	var count atomic.Int64
+	claiming.SetLimit(mostClaims)
 	for _, o := range orphans {
-		if !waits[o.moved.Remains] {
-			if adopted := o.joinIfSettled(g); adopted {
-				kept++
+		claiming.Go(func() error {
+			if joined := k.joinIfSettled(g, o); joined {
+				count.Add(1)
 			}
-		} else if socket, err := o.socket.Duplicate(); err == nil {
-			late = append(late, orphan{socket, o.moved})
-		}
+			return nil
+		})
 	}
-	go awaitOutage(g, late, later, nodes)
-	return kept, len(late), len(k.left.held) - 1 - kept - len(late), err
+	_ = claiming.Wait() // none fails
+	return int(count.Load())
 }
 
 // joinIfSettled leaves out a client that has gone, since nobody would get what its commands pop.
-func (o orphan) joinIfSettled(g *gateway.Gateway) (adopted bool) {
+func (k *Keeper) joinIfSettled(g *gateway.Gateway, o orphan) (adopted bool) {
 	_, _, gone := o.socket.Progress()
-	if gone != nil || len(o.moved.Remains.Unanswered) > 0 {
-		return false
+	if gone == nil && len(o.moved.Remains.Unanswered) == 0 && k.claim(o.name, o.socket, o.moved) {
+		return adopt(g, o.moved, o.socket)
 	}
-	conn, err := o.socket.Conn()
-	if err == nil {
-		g.Adopt(conn, o.moved)
-	}
-	return err == nil
-}
-
-// awaitOutage gives g some orphans once their writes are settled. It closes their descriptors.
-func awaitOutage(g *gateway.Gateway, late []orphan, writes []*series, nodes Nodes) {
-	ctx, cancel := context.WithTimeout(context.Background(), outageTime)
-	defer cancel()
-	settle(ctx, writes, nodes)
-	for _, o := range late {
-		o.joinIfSettled(g)
-		o.socket.Close()
-	}
+	k.release(o.name)
+	o.socket.Close()
+	return false
 }
 
 // quickest returns the first node to answer, even with a refusal, or "" if none does.

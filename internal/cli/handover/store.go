@@ -1,168 +1,224 @@
 package handover
 
 import (
-	"cmp"
-	"encoding/json"
+	"crypto/rand"
+	"maps"
 	"net"
-	"strconv"
+	"slices"
 	"sync"
+	"sync/atomic"
 
-	"golang.org/x/sys/unix"
-
-	"example.com/baton/internal/front/gateway/moving"
-	"example.com/baton/internal/front/trail"
-	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/system"
 )
 
-// A gateway that has crashed can hand nothing over. So it has its supervisor keep a second descriptor of each port and
-// connection, and of the memory that holds its trails. The supervisor knows them only by name, and gives them all to the
-// gateway that it starts next. A port's name is its role, and a connection's its trail's slot. In place of an address, the
-// memory has a briefing.
+// How a connection outlives any crash, even of a gateway that is giving or taking it.
+//
+// A gateway has its supervisor keep a second descriptor of each port, of each connection that has a trail, and of the
+// memory that holds the trails. The supervisor knows them only by name. A port's name is its role, and no other is ever
+// used twice. In place of an address, the memory has a briefing.
+//
+// A gateway that gives a connection away leaves its trail whole, as does one that crashes. Whoever is to serve it next,
+// be it a successor, a gateway that salvages, or the giver taking it back, first makes a trail of its own for it. It then
+// claims it: the supervisor swaps the old name for the new, if it still has the old. So each connection has just one trail
+// at every moment, and just one claim succeeds. That makes it safe to offer what a gateway has left to all the others.
 
-const trailsName = "trails"
+// Stores is all that a supervisor keeps.
+type Stores struct {
+	name string // of the supervisor
+
+	mu  sync.Mutex // guards what each store holds, too
+	all []*Store   // oldest first
+}
+
+// NewStores returns none.
+func NewStores() *Stores { return &Stores{name: rand.Text()} }
 
 // Store is the descriptors that a supervisor keeps for one gateway.
-type Store struct{ Ports }
+type Store struct {
+	stores      *Stores
+	wire        wire
+	ports, rest Ports
+	left        bool // its gateway has ended, so the rest is on offer
+	claims      atomic.Bool
+	offers      chan struct{} // has one if there may be more to offer its gateway
+}
 
-// Collect fills a Store until the gateway retires or ends. It first gives that gateway a predecessor's, unless that is nil.
-func Collect(conn *net.UnixConn, left *Store) *Store {
-	w, s := &wire{UnixConn: conn}, new(Store)
-	if left != nil {
-		_ = left.sendTo(w) // if the gateway has gone, the next read says so
-		left.Close()
+// Open begins the store of a gateway that is starting. If it replaces one, it gets that one's ports.
+func (all *Stores) Open(conn *net.UnixConn, replaced *Store) *Store {
+	s, unclaimed := &Store{stores: all, wire: wire{UnixConn: conn}, offers: make(chan struct{}, 1)}, new(Ports)
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.all = append(all.all, s)
+	if replaced != nil {
+		s.ports.held, replaced.ports.held = replaced.ports.held, nil
+		if !replaced.Claims() {
+			unclaimed.held, replaced.rest.held = replaced.rest.held, nil
+		}
 	}
-	_ = w.say(&message{Retired: true})
+	go s.offer(unclaimed, s.offers)
+	return s
+}
+
+// Claims reports whether the gateway has said that it claims connections. One of an earlier release does not, and shuts
+// its socket when it retires. What it leaves goes only to the gateway that replaces it.
+func (s *Store) Claims() bool { return s.claims.Load() }
+
+// offer sends the gateway its ports and what others have left, and later what more of them leave.
+func (s *Store) offer(unclaimed *Ports, news <-chan struct{}) {
+	s.sendCopies(&s.ports)
+	s.sendCopies(unclaimed)
+	unclaimed.Close()
+	offered := map[*Store]bool{}
+	for more := true; more; _, more = <-news {
+		for _, left := range s.stores.leftOver() {
+			if !offered[left] {
+				offered[left] = true
+				s.sendCopies(&left.rest)
+			}
+		}
+		_ = s.wire.say(&message{Retired: true, Supervisor: s.stores.name}) // if the gateway has gone, Collect says so
+	}
+}
+
+// sendCopies sends under no lock, so that a frozen gateway holds up no other.
+func (s *Store) sendCopies(from *Ports) {
+	s.stores.mu.Lock()
+	names := slices.Collect(maps.Keys(from.held))
+	s.stores.mu.Unlock()
+	for _, name := range names {
+		if addr, socket, has := s.stores.duplicate(from, name); has {
+			_ = s.wire.send(&message{Port: &port{name, addr}}, socket)
+			socket.Close()
+		}
+	}
+}
+
+// duplicate drops what it has no descriptor for, since a client must not wait for a gateway that never hears of it.
+func (all *Stores) duplicate(from *Ports, name Role) (addr string, socket system.Descriptor, ok bool) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	held, has := from.held[name]
+	if !has {
+		return "", none, false
+	}
+	socket, err := held.socket.Duplicate()
+	if err != nil {
+		from.drop(name)
+	}
+	return held.addr, socket, err == nil
+}
+
+func (all *Stores) leftOver() []*Store {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.all = slices.DeleteFunc(all.all, func(s *Store) bool { return s.left && len(s.rest.held) == 0 })
+	return slices.DeleteFunc(slices.Clone(all.all), func(s *Store) bool { return !s.left })
+}
+
+// Collect acts on the gateway's messages until its socket is shut. It calls retired if the gateway says that it has.
+func (s *Store) Collect(retired func()) {
+	defer s.stopOffering()
 	for {
-		switch m, socket, err := w.receive(); {
+		switch m, socket, err := s.wire.receive(); {
 		case err != nil:
-			return s
-		case m.Port != nil:
-			s.drop(m.Port.Role)
-			s.hold(m.Port.Role, m.Port.Addr, socket)
+			return
+		case m.Hello != nil:
+			s.claims.Store(true)
+		case m.Retired:
+			retired()
 		default:
-			s.drop(Role(m.Released))
+			granted := s.change(m, socket)
+			if m.Claim != nil {
+				_ = s.wire.say(&message{Claimed: &claimed{m.Claim.Serial, granted}})
+			}
 		}
 	}
 }
 
-func (p *Ports) drop(name Role) {
-	if held, has := p.held[name]; has {
-		held.socket.Close()
-		delete(p.held, name)
+func (s *Store) stopOffering() {
+	s.stores.mu.Lock()
+	defer s.stores.mu.Unlock()
+	close(s.offers)
+	s.offers = nil
+}
+
+// change keeps a descriptor, lets go of one, or for a claim does both or neither.
+func (s *Store) change(m *message, socket system.Descriptor) (granted bool) {
+	s.stores.mu.Lock()
+	defer s.stores.mu.Unlock()
+	switch {
+	case m.Claim != nil:
+		granted = s.stores.drop(m.Claim.Name)
+	case m.Port == nil:
+		_ = s.part(Role(m.Released)).drop(Role(m.Released)) || s.stores.drop(Role(m.Released))
 	}
+	switch {
+	case m.Port == nil:
+	case m.Claim != nil && !granted:
+		socket.Close()
+	default:
+		s.part(m.Port.Role).drop(m.Port.Role)
+		s.part(m.Port.Role).hold(m.Port.Role, m.Port.Addr, socket)
+	}
+	return granted
 }
 
-// Keeper is a gateway's end of its Store. It implements moving.Keeper.
-type Keeper struct {
-	*trail.Memory
-	wire wire
-	left Ports // by a predecessor that crashed: its trails and connections
-
-	file     system.Descriptor // of the memory
-	mu       sync.Mutex
-	briefing string // the last that was kept
+func (s *Store) part(name Role) *Ports {
+	if slices.Contains(roles, name) {
+		return &s.ports
+	}
+	return &s.rest
 }
 
-// NewKeeper takes what the supervisor has kept, and gives ports their share.
-func NewKeeper(conn *net.UnixConn, connections int, ports *Ports) (*Keeper, error) {
-	k := &Keeper{wire: wire{UnixConn: conn}}
-	for {
-		m, socket, err := k.wire.receive()
-		if err != nil {
-			return nil, err
-		} else if m.Port == nil {
-			break
-		}
-		switch m.Port.Role {
-		case Plain, Cluster, HTTP, Successors:
-			ports.hold(m.Port.Role, m.Port.Addr, socket)
+func (all *Stores) drop(name Role) (had bool) {
+	return slices.ContainsFunc(all.all, func(s *Store) bool { return s.Claims() && s.rest.drop(name) })
+}
+
+// HasPorts reports whether the gateway serves, or did when it crashed.
+func (s *Store) HasPorts() bool {
+	s.stores.mu.Lock()
+	defer s.stores.mu.Unlock()
+	return s.ports.Has(Plain)
+}
+
+// DropPorts is for a gateway whose ports are now another's.
+func (s *Store) DropPorts() {
+	s.stores.mu.Lock()
+	defer s.stores.mu.Unlock()
+	s.ports.Close()
+}
+
+// Leave offers the connections of a gateway that has ended to the others. If it has none, and another has the ports,
+// then that one has the scripts too.
+func (s *Store) Leave(succeeded bool) {
+	s.stores.mu.Lock()
+	defer s.stores.mu.Unlock()
+	if s.left = true; !s.Claims() || succeeded && len(s.rest.held) == 1 {
+		s.rest.Close()
+		return
+	}
+	for _, other := range s.stores.all {
+		select {
+		case other.offers <- struct{}{}:
 		default:
-			k.left.hold(m.Port.Role, m.Port.Addr, socket)
-		}
-	}
-	file, err := system.SharedMemory(trail.Size(connections))
-	if err != nil {
-		return nil, err
-	}
-	if k.Memory, _, err = openTrails(file); err != nil {
-		file.Close()
-		return nil, err
-	}
-	k.file, k.briefing = file, k.left.held[trailsName].addr
-	return k, k.wire.send(&message{Port: &port{trailsName, k.briefing}}, file)
-}
-
-// Briefing implements moving.Keeper.
-func (k *Keeper) Briefing() *moving.Briefing {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	b := new(moving.Briefing)
-	_ = json.Unmarshal([]byte(k.briefing), b) // there may be none
-	return b
-}
-
-// KeepBriefing implements moving.Keeper.
-func (k *Keeper) KeepBriefing(b *moving.Briefing) {
-	text, _ := json.Marshal(b) // it has only plain fields
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.briefing != string(text) {
-		k.briefing = string(text)
-		_ = k.wire.send(&message{Port: &port{trailsName, k.briefing}}, k.file) // a supervisor that does not hear it keeps nothing
-	}
-}
-
-func openTrails(file system.Descriptor) (_ *trail.Memory, unmap func(), _ error) {
-	var stat unix.Stat_t
-	if err := unix.Fstat(int(file), &stat); err != nil {
-		return nil, nil, err
-	}
-	b, err := unix.Mmap(int(file), 0, int(stat.Size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	if err != nil {
-		return nil, nil, err
-	}
-	m, err := trail.Open(b, system.ReleaseShared)
-	return m, func() { _ = unix.Munmap(b) }, err
-}
-
-// KeepPorts has them stay open through a crash. It accepts nil.
-func (k *Keeper) KeepPorts(ports *Ports) error {
-	if k == nil {
-		return nil
-	}
-	return ports.sendTo(&k.wire)
-}
-
-// DropPorts is for a gateway that stops. It accepts nil.
-func (k *Keeper) DropPorts() {
-	for _, role := range []Role{Plain, Cluster, HTTP, Successors} {
-		if k != nil {
-			_ = k.wire.say(&message{Released: string(role)}) // a supervisor that does not hear it keeps nothing
 		}
 	}
 }
 
-// Keep implements moving.Keeper.
-func (k *Keeper) Keep(s host.Socket) *trail.Trail {
-	if !system.Detachable(s) {
-		return nil
+// DropLeftOver is for when the gateway that serves will claim nothing.
+func (all *Stores) DropLeftOver() {
+	for _, s := range all.leftOver() {
+		all.mu.Lock()
+		s.rest.Close()
+		all.mu.Unlock()
 	}
-	socket := system.DescriptorOf(s)
-	read, written, err := socket.Progress()
-	t := k.NewTrail(s, read, written)
-	if t == nil {
-		return nil
-	}
-	if err := cmp.Or(err, k.wire.send(&message{Port: &port{Role: Role(strconv.Itoa(t.Slot))}}, socket)); err != nil {
-		k.Drop(t)
-		return nil
-	}
-	return t
 }
 
-// Drop implements moving.Keeper.
-func (k *Keeper) Drop(t *trail.Trail) {
-	_ = k.wire.say(&message{Released: strconv.Itoa(t.Slot)})
-	t.Free()
+// Stop asks the gateway to. One that claims still gets its answers.
+func (s *Store) Stop() {
+	if s.Claims() {
+		_ = s.wire.say(&message{Refusal: "the supervisor is stopping"})
+	} else {
+		_ = s.wire.CloseWrite()
+	}
 }

@@ -37,7 +37,9 @@ type Successor struct {
 
 	wire      wire
 	gateway   *gateway.Gateway
+	keeper    *Keeper // or nil
 	plaintext bool
+	claims    bool // at the same supervisor
 	tickets   bool
 	scripts   map[string]bool // that it has been sent, by hash and owner
 	patience  *time.Timer
@@ -55,12 +57,13 @@ type Successor struct {
 type parcel struct {
 	socket system.Descriptor
 	moved  *moving.Moved
+	kept   Role // its name at the supervisor, if its trail is still whole
 }
 
 // Brief answers a process that has dialled the port for Successors, and returns once that is ready. Nothing has changed
 // for g's clients if it fails.
-func Brief(conn net.Conn, g *gateway.Gateway, ports *Ports) (*Successor, error) {
-	s := &Successor{wire: wire{UnixConn: conn.(*net.UnixConn)}, gateway: g, scripts: map[string]bool{}}
+func Brief(conn net.Conn, g *gateway.Gateway, ports *Ports, keeper *Keeper) (*Successor, error) {
+	s := &Successor{wire: wire{UnixConn: conn.(*net.UnixConn)}, gateway: g, keeper: keeper, scripts: map[string]bool{}}
 	s.changed.L = &s.mu
 	// All that the successor has said by then can still be read, and whatever it says later fails. So the two agree.
 	s.patience = time.AfterFunc(startTime, func() { _ = s.wire.CloseRead() })
@@ -92,6 +95,7 @@ func (s *Successor) brief(ports *Ports) error {
 		return cmp.Or(unlessEnded(err), errors.New("it did not get ready"))
 	}
 	s.plaintext, s.tickets = m.Ready.Plaintext, m.Ready.Tickets
+	s.claims = m.Ready.Supervisor != "" && m.Ready.Supervisor == s.keeper.supervisorName()
 	return nil
 }
 
@@ -166,9 +170,16 @@ func (s *Successor) ShowsTickets() bool { return s.tickets }
 
 // Take implements moving.Successor.
 func (s *Successor) Take(socket host.Socket, m *moving.Moved) {
+	p := parcel{socket: system.Detach(socket), moved: m}
+	if s.claims && m.Trail.Whole() {
+		p.kept = s.keeper.nameOf(m.Trail)
+	} else if m.Trail != nil {
+		s.keeper.Drop(m.Trail)
+		m.Trail = nil
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.transit = append(s.transit, parcel{system.Detach(socket), m})
+	s.transit = append(s.transit, p)
 	if s.failure != nil {
 		go s.takeBack(s.failure)
 	} else if len(s.transit) == 1 {
@@ -186,7 +197,10 @@ func (s *Successor) send() {
 			_ = s.wire.say(&message{Refusal: "the running gateway has called the handover off"})
 			return
 		}
-		err := cmp.Or(s.sendScripts(), s.wire.send(&message{Connection: p.moved}, p.socket))
+		if p.kept != "" {
+			s.keeper.flush() // or the claim could come before the name
+		}
+		err := cmp.Or(s.sendScripts(), s.wire.send(&message{Connection: p.moved, Kept: p.kept, Supervisor: s.keeper.supervisorName()}, p.socket))
 		if p.socket.Close(); err != nil {
 			_ = s.wire.CloseRead()
 		}
@@ -204,7 +218,7 @@ func (s *Successor) nextToSend() (_ parcel, ok bool) {
 		p := s.transit[s.sent]
 		if socket, err := p.socket.Duplicate(); err == nil {
 			s.sent++
-			return parcel{socket, p.moved}, true
+			return parcel{socket, p.moved, p.kept}, true
 		}
 		_ = s.wire.CloseRead()
 	}
@@ -231,11 +245,18 @@ func (s *Successor) noteTaken() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.transit[0].socket.Close()
+	s.dropTrail(s.transit[0])
 	s.transit, s.sent, s.taken = slices.Delete(s.transit, 0, 1), s.sent-1, s.taken+1
 	if s.patience.Stop(); len(s.transit) > 0 {
 		s.patience.Reset(takeTime)
 	}
 	s.changed.Broadcast()
+}
+
+func (s *Successor) dropTrail(p parcel) {
+	if p.kept != "" {
+		s.keeper.Drop(p.moved.Trail)
+	}
 }
 
 // takeBack is for when the successor can take nothing more.
@@ -249,7 +270,14 @@ func (s *Successor) takeBack(why error) {
 		s.gateway.SetSuccessor(nil)
 	}
 	for _, p := range s.transit {
-		adopt(s.gateway, p.moved, p.socket)
+		back := *p.moved // which send may still be reading
+		back.Trail = nil
+		if p.kept == "" || s.keeper.claim(p.kept, p.socket, &back) {
+			adopt(s.gateway, &back, p.socket)
+		} else {
+			p.socket.Close()
+		}
+		s.dropTrail(p)
 	}
 	s.transit, s.sent, s.failure = nil, 0, why
 	s.changed.Broadcast()

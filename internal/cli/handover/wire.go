@@ -10,7 +10,8 @@
 //	     ─── retired ──────────────────────► may have a successor of its own
 //
 // The predecessor keeps each connection until it is taken, and the ports until it retires. So if the successor fails
-// before then, the predecessor carries on with all but the connections that were taken. It retires once it has invited
+// before then, the predecessor carries on. Of those that were taken, a supervisor keeps some (store.go).
+// It retires once it has invited
 // every connection. Those that are slow to move still follow, for as long as both run. A gateway that has handed
 // over in its turn passes this socket on before it ends, so that they follow to its successor.
 package handover
@@ -58,13 +59,29 @@ type message struct {
 	Ready    *ready           `cbor:",omitempty"`
 
 	Connection *moving.Moved `cbor:",omitempty"`
-	Taken      bool          `cbor:",omitempty"` // of the oldest connection that was not
+	Kept       Role          `cbor:",omitempty" json:",omitempty"` // the name by which to claim the Connection, beside which it is set
+	Taken      bool          `cbor:",omitempty"`                   // of the oldest connection that was not
 	Retired    bool          `cbor:",omitempty"`
 	Elder      bool          `cbor:",omitempty"` // the socket is to an earlier gateway, which still has connections
 
 	Release  *release `cbor:",omitempty"`
 	Vacated  *vacated `cbor:",omitempty"`
 	Released string   `cbor:",omitempty"` // what a store need keep no longer
+
+	// Supervisor names one that takes claims. It is set beside Kept, and beside the Retired that ends an offer.
+	Supervisor string   `cbor:",omitempty" json:",omitempty"`
+	Claim      *claim   `cbor:",omitempty" json:",omitempty"` // beside the Port that is to be kept instead, if any
+	Claimed    *claimed `cbor:",omitempty" json:",omitempty"`
+}
+
+type claim struct {
+	Serial uint64
+	Name   Role
+}
+
+type claimed struct {
+	Serial  uint64
+	Granted bool
 }
 
 type hello struct{ Oldest, Latest, Pid int }
@@ -75,8 +92,9 @@ type port struct {
 }
 
 type ready struct {
-	Plaintext bool // it takes connections that have no TLS
-	Tickets   bool `json:",omitempty"` // see moving.Successor
+	Plaintext  bool   // it takes connections that have no TLS
+	Tickets    bool   `json:",omitempty"` // see moving.Successor
+	Supervisor string `json:",omitempty"` // at which it claims connections
 }
 
 // release is the arguments of Consumers.Release.

@@ -27,7 +27,7 @@ type reception struct {
 
 func (p *gatewayProcess) openPorts() (err error) {
 	if p.Handover != "" && !p.held.Has(handover.Successors) {
-		if p.predecessor, err = handover.Dial(p.Handover, &p.held); err != nil {
+		if p.predecessor, err = handover.Dial(p.Handover, &p.held, p.keeper); err != nil {
 			return fmt.Errorf("--handover: %w", err)
 		}
 	}
@@ -86,7 +86,7 @@ func (p *gatewayProcess) awaitSuccessor() (err error) {
 			}
 			var next *handover.Successor
 			if err == nil {
-				next, err = handover.Brief(conn, p.gateway, &p.held)
+				next, err = handover.Brief(conn, p.gateway, &p.held, p.keeper)
 			}
 			if err == nil {
 				r.briefed <- next
@@ -117,7 +117,7 @@ func (p *gatewayProcess) handOver(next *handover.Successor) error {
 func (p *gatewayProcess) retire(ctx context.Context, next *handover.Successor) {
 	const firstPause, longestPause = 5 * time.Millisecond, 500 * time.Millisecond
 	p.held.Close()
-	p.leaveSupervisor()
+	p.leaveSupervisor(next)
 	p.log.Info(GatewayRetired, "successor", next.Pid)
 	// The successor has read the users afresh, and those that stay here must not keep what it would refuse them.
 	othersMoved := time.After(longestPause)
@@ -142,14 +142,17 @@ func (p *gatewayProcess) retire(ctx context.Context, next *handover.Successor) {
 }
 
 // stop leaves the ports closed for as short a time as it can, since a gateway that is to follow must wait for its end.
-func (p *gatewayProcess) stop(cause error) {
+// If it has failed, the supervisor keeps them for the next.
+func (p *gatewayProcess) stop(cause error, asked bool) {
 	p.log.Info("draining", "cause", cause)
 	p.predecessor.Close()
 	if p.successors != nil {
 		_ = p.successors.Close()
 	}
 	p.gateway.WindDown()
-	p.keeper.DropPorts()
+	if asked {
+		p.keeper.DropPorts()
+	}
 	p.held.Close()
 	p.gateway.Drain()
 	_ = p.site.Close()

@@ -1,30 +1,28 @@
 package serve
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"os"
 	"os/exec"
 	"os/signal"
-	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"example.com/baton/internal/cli/handover"
-	"example.com/baton/internal/front/gateway"
 )
 
 // A handover ends the process that systemd or a container's runtime watches. So with --supervise that process only
-// starts gateways, and passes signals on to them. Each has a socket to it, as descriptor 3. The gateway shuts that when
-// it retires, and stops when it is shut from the other end. Its standard input is a pipe, to which it writes
-// once it listens for hangups. Until then one would kill it, so the supervisor holds them back.
+// starts gateways, and passes signals on to them. Each has a socket to it, as descriptor 3. Over that the gateway says
+// when it retires, and is told to stop. One that has no keeper does both by shutting it. Its standard input is a pipe, to
+// which it writes once it listens for hangups. Until then one would kill it, so the supervisor holds them back.
 
 const supervisedFlag, supervisorSocket = "supervised", 3
 
@@ -33,84 +31,28 @@ const supervisedFlag, supervisorSocket = "supervised", 3
 const mostShortLives, shortLife = 3, time.Second
 
 // longestDeaf is how long hangups are held back from a gateway of an earlier release, which does not say that it listens.
+// What others have left waits as long for it to say that it claims.
 const longestDeaf = 10 * time.Second
-
-func tellSupervisorToSendHangups() {
-	_, _ = os.Stdin.Write([]byte{0}) // an earlier release's supervisor gives no pipe
-}
-
-func unixConn(f *os.File) (*net.UnixConn, error) {
-	defer f.Close()
-	conn, err := net.FileConn(f)
-	own, isUnix := conn.(*net.UnixConn)
-	if !isUnix {
-		return nil, cmp.Or(err, errors.New("its socket is of the wrong kind"))
-	}
-	return own, nil
-}
-
-func (p *gatewayProcess) joinSupervisor(config *gateway.Config) (err error) {
-	if !p.supervised {
-		return nil
-	}
-	p.supervisor, err = unixConn(os.NewFile(supervisorSocket, "supervisor"))
-	if err != nil || runtime.GOOS != "linux" && !p.HideCrashes {
-		return err
-	}
-	p.keeper, err = handover.NewKeeper(p.supervisor, config.MaxConnections, &p.held)
-	config.Keeper, config.KeepsAll = p.keeper, p.HideCrashes
-	return err
-}
-
-// whileSupervised returns a context that also ends with the supervisor, if there is one.
-func (p *gatewayProcess) whileSupervised(ctx context.Context) context.Context {
-	if p.supervisor == nil {
-		return ctx
-	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	go func() {
-		_, _ = io.Copy(io.Discard, p.supervisor)
-		cancel(errors.New("the supervisor is stopping"))
-	}()
-	return ctx
-}
-
-func (p *gatewayProcess) leaveSupervisor() {
-	if p.keeper.DropPorts(); p.supervisor != nil {
-		_ = p.supervisor.CloseWrite()
-	}
-}
-
-func (p *gatewayProcess) salvage() {
-	if p.keeper == nil {
-		return
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), p.Timeout/2)
-	defer cancel()
-	switch kept, waiting, closed, err := p.keeper.Salvage(ctx, p.gateway, handover.Nodes{Addrs: p.Nodes, TLS: p.trusted.Load()}); {
-	case err != nil:
-		p.log.Error("cannot keep the connections of the gateway that crashed", "error", err)
-	case kept+waiting+closed > 0:
-		p.log.Warn(GatewaySalvaged, "kept", kept, "closed", closed, "waiting", waiting)
-	}
-}
-
-// GatewaySalvaged is what a gateway logs once it has the connections of one that crashed.
-const GatewaySalvaged = "took the connections of a gateway that crashed"
 
 // ward is a gateway, as its supervisor sees it.
 type ward struct {
 	cmd     *exec.Cmd
 	began   time.Time
 	socket  *net.UnixConn
-	store   *handover.Store // once it has quit
+	store   *handover.Store
 	exited  chan struct{}
 	hangups chan struct{} // has one that is yet to be passed on
 }
 
+// quitting says that a ward has retired, or that its store has heard the last of it.
+type quitting struct {
+	*ward
+	ended bool
+}
+
 // startWard runs the program by the name that this one was run by, so it finds one that has been installed since.
-// The ward is sent to quit when it retires or dies. Left is the store of one that has crashed, or nil.
-func startWard(quit chan<- *ward, left *handover.Store) (*ward, error) {
+// It is given the store of the gateway that it replaces, or nil.
+func startWard(quit chan<- quitting, stores *handover.Stores, replaced *handover.Store) (*ward, error) {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0)
 	if err != nil {
 		return nil, err
@@ -134,9 +76,14 @@ func startWard(quit chan<- *ward, left *handover.Store) (*ward, error) {
 		return nil, errors.Join(err, w.socket.Close(), listening.Close())
 	}
 	go w.passHangups(listening)
+	w.store = stores.Open(w.socket, replaced)
 	go func() {
-		w.store = handover.Collect(w.socket, left)
-		quit <- w
+		w.store.Collect(func() { go func() { quit <- quitting{w, false} }() })
+		if w.store.Claims() { // its trails must be still before they are offered
+			_ = w.socket.CloseWrite()
+			<-w.exited
+		}
+		quit <- quitting{w, true}
 	}()
 	go func() {
 		_ = w.cmd.Wait() // its ProcessState has the outcome
@@ -166,67 +113,114 @@ func (w *ward) passHangups(listening *os.File) {
 	}
 }
 
+// supervisor is the process that --supervise runs.
+type supervisor struct {
+	log    *slog.Logger
+	stores *handover.Stores
+	quit   chan quitting
+	// wards may still run, and of those, serving have not retired.
+	wards, serving map[*ward]bool
+	shortLives     int
+}
+
 // supervise returns once ctx has ended, or no gateway is left that has not retired. It stops them all first.
 func supervise(ctx context.Context, hangups chan os.Signal, log *slog.Logger) error {
-	replacements, quit, wards := make(chan os.Signal, 1), make(chan *ward), map[*ward]bool{}
+	replacements, ticks := make(chan os.Signal, 1), time.Tick(time.Second)
 	signal.Notify(replacements, syscall.SIGUSR2)
-	defer func() {
-		for w := range wards {
-			_ = w.socket.CloseWrite()
-		}
-		for w := range wards {
-			<-w.exited
-		}
-	}()
-	first, err := startWard(quit, nil)
-	if err != nil {
-		return err
-	}
-	wards[first] = true
-	orphaned := false // a gateway has crashed beside its successor, which may fail for that
-	shortLives := 0
-	for serving := 1; ; {
+	s := &supervisor{log: log, stores: handover.NewStores(), quit: make(chan quitting), wards: map[*ward]bool{}, serving: map[*ward]bool{}}
+	defer s.stop()
+	err := s.start(nil)
+	for err == nil && ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
-			return nil
 		case <-hangups:
-			for w := range wards {
+			for w := range s.wards {
 				w.reload()
 			}
 		case <-replacements:
-			forgetExited(wards)
-			if next, err := startWard(quit, nil); err != nil {
+			if err := s.start(nil); err != nil {
 				log.Error("cannot start a successor, so the gateway stays", "error", err)
-			} else {
-				wards[next], serving = true, serving+1
 			}
-		case w := <-quit:
-			if serving > 1 {
-				serving, orphaned = serving-1, orphaned || w.store.Has(handover.Plain)
-				w.store.Close()
-				continue
+		case <-ticks:
+			if s.anyServing(func(w *ward) bool { return !w.store.Claims() && time.Since(w.began) > longestDeaf }) {
+				s.stores.DropLeftOver()
 			}
-			if shortLives++; time.Since(w.began) >= shortLife {
-				shortLives = 0
-			}
-			_ = w.socket.CloseWrite()
-			switch <-w.exited; {
-			case ctx.Err() != nil:
-				return nil
-			case orphaned:
-				orphaned = false
-			case !w.store.Has(handover.Plain) || shortLives >= mostShortLives:
-				return fmt.Errorf("the gateway has ended: %s", w.cmd.ProcessState)
-			}
-			log.Error("the gateway has crashed, so another is started", "outcome", w.cmd.ProcessState.String())
-			next, err := startWard(quit, w.store)
-			if err != nil {
-				return err
-			}
-			forgetExited(wards)
-			wards[next] = true
+		case q := <-s.quit:
+			err = s.noteQuit(ctx, q)
 		}
 	}
+	return err
+}
+
+func (s *supervisor) start(replaced *handover.Store) error {
+	w, err := startWard(s.quit, s.stores, replaced)
+	if err == nil {
+		forgetExited(s.wards)
+		s.wards[w], s.serving[w] = true, true
+	}
+	return err
+}
+
+func (s *supervisor) stop() {
+	for w := range s.wards {
+		w.store.Stop()
+	}
+	for w := range s.wards {
+		<-w.exited
+	}
+}
+
+func (s *supervisor) anyServing(is func(*ward) bool) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(s.serving)), is)
+}
+
+// noteQuit starts another gateway if the ports would else be nobody's.
+func (s *supervisor) noteQuit(ctx context.Context, q quitting) error {
+	served := s.serving[q.ward]
+	delete(s.serving, q.ward)
+	succeeded := s.anyServing(func(w *ward) bool { return w.store.HasPorts() })
+	if q.ended && q.store.Claims() {
+		q.store.Leave(succeeded)
+	} else if q.ended {
+		defer q.store.Leave(succeeded) // once a gateway that replaces it has its store
+	}
+	switch hadPorts := q.store.HasPorts(); {
+	case !served || succeeded || !hadPorts && len(s.serving) > 0:
+		q.store.DropPorts()
+		return nil
+	case !hadPorts:
+		return s.awaitEnd(ctx, q.ward)
+	case !q.ended:
+		s.log.Error("the successor has crashed, so another is started")
+		return s.replace(q.ward)
+	}
+	if s.shortLives++; time.Since(q.began) >= shortLife {
+		s.shortLives = 0
+	}
+	if end := s.awaitEnd(ctx, q.ward); end == nil || s.shortLives >= mostShortLives {
+		return end
+	}
+	s.log.Error("the gateway has crashed, so another is started", "outcome", q.cmd.ProcessState.String())
+	return s.replace(q.ward)
+}
+
+// awaitEnd stops the last ward that served, and says how it has ended. It returns nil if the supervisor is stopping.
+func (s *supervisor) awaitEnd(ctx context.Context, w *ward) error {
+	w.store.Stop()
+	if <-w.exited; ctx.Err() != nil {
+		return nil
+	}
+	return fmt.Errorf("the gateway has ended: %s", w.cmd.ProcessState)
+}
+
+// replace first kills any successor that is still starting, which would wait in vain for that ward's ports.
+func (s *supervisor) replace(w *ward) error {
+	for starting := range s.serving {
+		_ = starting.cmd.Process.Kill() // it may have exited
+		<-starting.exited
+	}
+	clear(s.serving)
+	return s.start(w.store)
 }
 
 func forgetExited(wards map[*ward]bool) {

@@ -111,7 +111,7 @@ func (g *Hall) clientFor(conn host.Conn, asCluster bool, id uint64) *client {
 }
 
 // seat has the client's worker call attach, or else turns the connection away.
-func (g *Hall) seat(c *client, raw host.Conn, attach func()) {
+func (g *Hall) seat(c *client, raw host.Conn, attach func()) (seated bool) {
 	room, ousted := g.Roster.Seat(c, c.state.ID, conn.KindOf(c.state.Rights))
 	if ousted != nil {
 		ousted.worker.Do(ousted.close)
@@ -121,6 +121,7 @@ func (g *Hall) seat(c *client, raw host.Conn, attach func()) {
 	} else {
 		g.Roster.TurnAway(raw)
 	}
+	return room
 }
 
 // UsersChanged closes the connections whose users have lost a right or their password, and gives the others any new ones.

@@ -126,6 +126,7 @@ func (c *client) moveIfQuiet() {
 	if c.head != nil || c.out.Unsent() > 0 || c.busy && c.pop == nil || c.subscriber != nil && !c.subscriber.Mailbox.Empty() {
 		return
 	}
+	c.advanceTrail() // which is what a crash on its way would leave of it
 	m := c.moved()
 	if c.pop != nil {
 		m.Input, m.PopWaited = c.pop.remainder(), c.worker.Now.Sub(c.pop.arrived)
@@ -139,7 +140,7 @@ func (c *client) moveIfQuiet() {
 	if len(m.Topics) > 0 && (*c.move.to).ShowsTickets() {
 		m.Ticket = c.subscriber.Depart()
 	}
-	c.trailing.trail.Break()
+	m.Trail, c.trailing.trail = c.trailing.trail, nil
 	(*c.move.to).Take(c.Socket.Host(), m)
 	c.dismissed = true
 	c.close()
@@ -173,8 +174,15 @@ func (g *Hall) Adopt(conn host.Conn, m *moving.Moved) {
 	admitted := c.state.Become(m.Client, g.Config.Users())
 	c.desk.password, c.out.Proto = g.LoginOf(m.Client.User, m.Client.Password).Password, m.Client.Proto
 	c.doubts, c.waited, c.failed, c.move.popWaited = m.Doubts, m.Waited, m.Failed, m.PopWaited
-	g.seat(c, conn, func() {
-		switch c.attach(conn); {
+	seated := g.seat(c, conn, func() {
+		c.trailing.trail = m.Trail
+		if c.attach(conn); c.Socket == nil {
+			c.endTrail()
+		} else if m.Trail != nil {
+			m.Trail.Socket = c.Socket.Host()
+			c.Socket.Interpose(m.Trail)
+		}
+		switch {
 		case c.Closed():
 		case !admitted:
 			c.expel()
@@ -190,6 +198,9 @@ func (g *Hall) Adopt(conn host.Conn, m *moving.Moved) {
 			c.advanceTrail()
 		}
 	})
+	if !seated && m.Trail != nil {
+		g.Config.Keeper.Drop(m.Trail)
+	}
 }
 
 // resubscribe gives a client that has moved its subscriptions again, once there is a map. It starts no command before.

@@ -142,7 +142,9 @@ func (c *client) performOnTrail(st *step) {
 	} else if had && (!t.rereads || c.mayWrite(st)) {
 		c.repeat(st, reply)
 	} else {
-		t.rereads = t.rereads || st.spreads() && !st.spec.Write
+		if !t.rereads && st.spreads() && !st.spec.Write {
+			t.beginRereads()
+		}
 		c.perform(st)
 	}
 	if name == "watch" && at.Input < t.inherited { // a read behind it may get a reply that is older than this watch
@@ -150,6 +152,13 @@ func (c *client) performOnTrail(st *step) {
 	}
 	if len(c.out.Buf) > start && !t.answered {
 		c.logOwnReply(c.out.Buf[start:])
+	}
+}
+
+func (t *trailing) beginRereads() {
+	t.rereads = true
+	for command := range t.replies {
+		t.trail.Forget(command) // or after another crash it would pass for newer than that read
 	}
 }
 
@@ -263,6 +272,7 @@ func (c *client) advanceTrail() {
 	case c.Closing() || c.Cutoff.On():
 		t.Break()
 	case t == nil || c.out.Unsent() > 0:
+	case t.Whole() && c.repeats(): // it must keep what it has inherited
 	case c.head != nil:
 		if step := c.head.Step; t.Whole() && step.Opens {
 			t.Advance(trail.Mark{Input: step.Input, Log: step.Log})

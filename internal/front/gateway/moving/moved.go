@@ -28,6 +28,8 @@ type Moved struct {
 
 	// Remains is set if it comes from a gateway that has crashed (client/trailing.go).
 	Remains *trail.Remains `json:"-"`
+	// Trail is this process's, if it has one. It goes with the connection to a Successor, and comes with it to Adopt.
+	Trail *trail.Trail `json:"-"`
 }
 
 // Successor takes connections. Workers call it, so it must not block.

@@ -1,0 +1,243 @@
+package handover
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"example.com/baton/internal/front/gateway/moving"
+	"example.com/baton/internal/front/trail"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/system"
+)
+
+// All of a gateway's names are in a folder of its own. A connection's is its trail's slot, and a serial.
+const trailsName, connectionName = "trails", "%d.%d"
+
+// Keeper is a gateway's end of its Store. It implements moving.Keeper.
+type Keeper struct {
+	*trail.Memory
+	// Left is what gateways that have ended had left when this one started, and Offers yields what they leave later.
+	Left   Leavings
+	Offers chan Leavings
+	// Stopping is closed when the supervisor is, or has gone.
+	Stopping chan struct{}
+
+	wire       wire
+	supervisor string // its name, or "" if it is of an earlier release, which knows no claims
+	folder     string
+	file       system.Descriptor // of the memory
+
+	briefingMu sync.Mutex
+	briefing   string // the last that was kept
+
+	mu      sync.Mutex // never held in a send, since the supervisor may be waiting for listen
+	serial  uint64
+	names   map[*trail.Trail]Role
+	answers map[uint64]chan bool // to claims, by serial; nil once the supervisor has gone
+}
+
+// Leavings is the stores of gateways that have ended, by their folders. Those sort by age.
+type Leavings map[string]*Ports
+
+func (l Leavings) hold(p *port, socket system.Descriptor) {
+	folder, _ := path.Split(string(p.Role))
+	l[folder] = cmp.Or(l[folder], new(Ports))
+	l[folder].hold(p.Role, p.Addr, socket)
+}
+
+// NewKeeper takes what the supervisor has kept, and gives ports their share.
+func NewKeeper(conn *net.UnixConn, connections int, ports *Ports) (*Keeper, error) {
+	k := &Keeper{
+		Left: Leavings{}, Offers: make(chan Leavings), Stopping: make(chan struct{}), wire: wire{UnixConn: conn},
+		folder: fmt.Sprintf("%d.%d/", time.Now().UnixNano(), os.Getpid()), names: map[*trail.Trail]Role{}, answers: map[uint64]chan bool{},
+	}
+	for {
+		m, socket, err := k.wire.receive()
+		if err != nil {
+			return nil, err
+		} else if m.Port == nil {
+			k.supervisor = m.Supervisor
+			break
+		}
+		if slices.Contains(roles, m.Port.Role) {
+			ports.hold(m.Port.Role, m.Port.Addr, socket)
+		} else {
+			k.Left.hold(m.Port, socket)
+		}
+	}
+	file, err := system.SharedMemory(trail.Size(connections))
+	if err != nil {
+		return nil, err
+	}
+	if k.Memory, _, err = openTrails(file); err != nil {
+		file.Close()
+		return nil, err
+	}
+	k.file = file
+	for _, folder := range k.Left.byAge() {
+		k.briefing = cmp.Or(k.Left[folder].held[Role(folder+trailsName)].addr, k.briefing)
+	}
+	go k.listen()
+	return k, cmp.Or(k.wire.say(&message{Hello: &hello{Pid: os.Getpid()}}), k.keepTrails())
+}
+
+func (k *Keeper) listen() {
+	stop := sync.OnceFunc(func() { close(k.Stopping) })
+	defer stop()
+	for left := (Leavings{}); ; {
+		switch m, socket, err := k.wire.receive(); {
+		case err != nil:
+			k.refuseClaims()
+			return
+		case m.Claimed != nil:
+			k.answerClaim(m.Claimed)
+		case m.Port != nil:
+			left.hold(m.Port, socket)
+		case m.Refusal != "":
+			stop()
+		default:
+			go func(offer Leavings) { k.Offers <- offer }(left) // nobody takes them during a takeover
+			left = Leavings{}
+		}
+	}
+}
+
+func (k *Keeper) keepTrails() error {
+	return k.wire.send(&message{Port: &port{Role(k.folder + trailsName), k.briefing}}, k.file)
+}
+
+// Briefing implements moving.Keeper.
+func (k *Keeper) Briefing() *moving.Briefing {
+	k.briefingMu.Lock()
+	defer k.briefingMu.Unlock()
+	b := new(moving.Briefing)
+	_ = json.Unmarshal([]byte(k.briefing), b) // there may be none
+	return b
+}
+
+// KeepBriefing implements moving.Keeper.
+func (k *Keeper) KeepBriefing(b *moving.Briefing) {
+	text, _ := json.Marshal(b) // it has only plain fields
+	k.briefingMu.Lock()
+	defer k.briefingMu.Unlock()
+	if k.briefing != string(text) {
+		k.briefing = string(text)
+		_ = k.keepTrails() // a supervisor that does not hear it keeps nothing
+	}
+}
+
+func openTrails(file system.Descriptor) (_ *trail.Memory, unmap func(), _ error) {
+	var stat unix.Stat_t
+	if err := unix.Fstat(int(file), &stat); err != nil {
+		return nil, nil, err
+	}
+	b, err := unix.Mmap(int(file), 0, int(stat.Size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, nil, err
+	}
+	m, err := trail.Open(b, system.ReleaseShared)
+	return m, func() { _ = unix.Munmap(b) }, err
+}
+
+// KeepPorts returns once they will stay open through a crash. It accepts nil.
+func (k *Keeper) KeepPorts(ports *Ports) error {
+	if k == nil {
+		return nil
+	}
+	if err := ports.sendTo(&k.wire); err != nil {
+		return err
+	}
+	if heard := k.flush(); !heard {
+		return errors.New("the supervisor has gone")
+	}
+	return nil
+}
+
+// DropPorts is for a gateway that stops. It accepts nil.
+func (k *Keeper) DropPorts() {
+	for _, role := range roles {
+		if k != nil {
+			k.release(role)
+		}
+	}
+}
+
+// Retire tells the supervisor that next has the ports. It returns false if that must be said by shutting its socket,
+// which ends all keeping. It accepts nil.
+func (k *Keeper) Retire(next *Successor) (said bool) {
+	if !next.claims {
+		k.DropPorts()
+	}
+	return k.supervisorName() != "" && k.wire.say(&message{Retired: true}) == nil
+}
+
+func (k *Keeper) supervisorName() string {
+	if k == nil {
+		return ""
+	}
+	return k.supervisor
+}
+
+func (k *Keeper) release(name Role) {
+	_ = k.wire.say(&message{Released: string(name)}) // a supervisor that does not hear it keeps nothing
+}
+
+// Keep implements moving.Keeper.
+func (k *Keeper) Keep(s host.Socket) *trail.Trail {
+	if !system.Detachable(s) {
+		return nil
+	}
+	socket := system.DescriptorOf(s)
+	t := k.newTrail(socket)
+	if t == nil {
+		return nil
+	}
+	if err := k.wire.send(&message{Port: &port{Role: k.nameOf(t)}}, socket); err != nil {
+		k.Drop(t)
+		return nil
+	}
+	t.Socket = s
+	return t
+}
+
+// newTrail returns nil if there is no room, or if the connection has been shut.
+func (k *Keeper) newTrail(socket system.Descriptor) *trail.Trail {
+	read, written, err := socket.Progress()
+	if err != nil {
+		return nil
+	}
+	t := k.NewTrail(nil, read, written)
+	if t != nil {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.serial++
+		k.names[t] = Role(k.folder + fmt.Sprintf(connectionName, t.Slot, k.serial))
+	}
+	return t
+}
+
+func (k *Keeper) nameOf(t *trail.Trail) Role {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.names[t]
+}
+
+// Drop implements moving.Keeper.
+func (k *Keeper) Drop(t *trail.Trail) {
+	t.Break()
+	k.release(k.nameOf(t))
+	k.mu.Lock()
+	delete(k.names, t)
+	k.mu.Unlock()
+	t.Free()
+}

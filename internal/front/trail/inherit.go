@@ -1,0 +1,33 @@
+package trail
+
+// forgotten is the kind of record that Forget logs.
+const forgotten = 4 << 29
+
+// Inherit makes a new trail whole with what another has left, if that fits. Nobody else may have used the connection
+// since, and no write may be unanswered. It must not advance until all of that has been repeated.
+func (t *Trail) Inherit(r *Remains) {
+	bytes := len(r.Input)
+	for _, reply := range r.Replies {
+		bytes += headBytes + len(reply)
+	}
+	for _, m := range r.Mailed {
+		bytes += headBytes + len(m.Answer)
+	}
+	t.MaySpill = bytes > maxRingBytes/2 // each reply is logged again when it is repeated
+	t.Begin(r.State, Prelude{Input: r.Input, ReplyBytes: int(r.Written)}, nil)
+	t.Waits(r.WaitsSinceMs)
+	t.Unsettled(r.Unsettled)
+	first := t.start.Input
+	for command, reply := range r.Replies {
+		t.Replied(first+command, reply)
+	}
+	for command, m := range r.Mailed {
+		t.Mailed(first+command, m)
+	}
+	for command, sinceMs := range r.BlockedMs {
+		t.Blocked(first+command, sinceMs)
+	}
+}
+
+// Forget takes back an inherited reply, of which the client has had nothing.
+func (t *Trail) Forget(command uint64) { t.log(command, forgotten, nil) }
