@@ -61,6 +61,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [blocking-pops](blocking-pops.md): Waiting for an element outside the queue of numbered writes, and waking one waiter at a time
 - [databases](databases.md): Numbered databases as extra partitions, laid out when first used
 - [gateway-parts](gateway-parts.md): Dividing the gateway into packages, and what that costs
+- [copy-parts](copy-parts.md): Moving keys, tables, waits and upkeep out of the copy, and why its count of methods stays above the aim
 - [structure](structure.md): Dividing `session` and `Copy`, and what was kept for old programs
 - [sessions](sessions.md): One form of waiting in a session, and links on which each partition waits alone
 - [forwarding](forwarding.md): Forwarding where a redirect does harm, in place of guessing the client
