@@ -35,14 +35,19 @@ func (c *Copy) admitJob(class admit.Class, r *Request) Verdict {
 
 // roomToLog holds a job back while the disk or a replica is far behind, or there is a shortage that it should outwait.
 func (c *Copy) roomToLog(class admit.Class, r *Request) Verdict {
-	const maxUnsaved = 1 << 16 // records
-	if c.env.Journal.Congested() || c.log.Last.Index-c.log.Saved > maxUnsaved || c.lead.outruns(r.Now) || c.shortageIsStale() {
+	if c.outrunsDisks() || c.lead.outruns(r.Now) {
 		return Verdict{Outcome: Wait, Until: r.Now.Add(2 * time.Millisecond)}
 	}
 	if admit.Decide(class, c.lead.full, r.Shared) == admit.Wait {
 		return Verdict{Outcome: Wait, Until: r.Now.Add(50 * time.Millisecond), Obstacle: Obstacle{DiskFull: true}}
 	}
 	return c.roomForLarge(r)
+}
+
+// outrunsDisks reports that too much is waiting to be synced, or that nobody knows whether there is room for more.
+func (c *Copy) outrunsDisks() bool {
+	const maxUnsaved = 1 << 16 // records
+	return c.env.Journal.Congested() || c.log.Last.Index-c.log.Saved > maxUnsaved || c.shortageIsStale()
 }
 
 // shortageIsStale reports that the journal has passed a limit since the last tick. A fast disk could fill the rest before the next.

@@ -94,7 +94,7 @@ func (t *Txn) endRead(detached bool, g *Gate) {
 	if t.wide || toldMs != 0 {
 		g.afterRead(c, c.log.Last.Index)
 	} else {
-		g.afterRead(c, max(l.swept, l.writes[slot]))
+		g.afterRead(c, l.lastWriteTo(int(slot)))
 	}
 	g.slot = slot
 	// A long read leaves the asking to its gate. A request dated from its start would look unanswered since then.

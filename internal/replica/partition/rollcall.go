@@ -34,15 +34,26 @@ type rollCall struct {
 // confirm starts to show that a read which began at some time, and has just ended, was not stale.
 func (c *Copy) confirm(g *Gate, lane *frame.Lane, began host.Instant) {
 	l := c.lead
-	links := l.route[1:]
-	if c.env.Lease != 0 || l.phase != serving || len(links) != len(l.required) || len(links) == 0 {
+	if !c.mayCallRoll() || len(l.required) == 0 {
 		c.keepLease(began)
 		return
 	}
-	f, wake := c.orShared(lane).Call(links)
-	c.wake(wake)
+	f := c.callRoll(l.route, lane)
 	l.noteCall(f)
 	g.call = rollCall{f, l.calm.Load()}
+}
+
+// mayCallRoll reports whether reads are confirmed by frames, which takes a route to every required copy.
+func (c *Copy) mayCallRoll() bool {
+	l := c.lead
+	return c.env.Lease == 0 && l.phase == serving && len(l.route)-1 == len(l.required)
+}
+
+// callRoll returns a call to the links of a route that has yet to be sent.
+func (c *Copy) callRoll(route frame.Route, lane *frame.Lane) *frame.Frame {
+	f, wake := c.orShared(lane).Call(route[1:])
+	c.wake(wake)
+	return f
 }
 
 // noteCall keeps a roll call for disturb to wake, and forgets the oldest ones if they are over.

@@ -117,6 +117,19 @@ func (c *Copy) Begin(t *Txn, slot int, class admit.Class, r *Request) Verdict {
 		c.unlock()
 		return v
 	}
+	c.start(t, slot, class, r)
+	if c.lead.desk != nil {
+		t.Tx.Held, t.loanWait = c.lead.desk.Held(), r.LoanWait
+		t.long = r.Ticket != nil
+	}
+	if class.Writes() && c.owesExpiries() {
+		return t.logOwedExpiries(r)
+	}
+	return Verdict{}
+}
+
+// start is Begin for a job that has been admitted.
+func (c *Copy) start(t *Txn, slot int, class admit.Class, r *Request) {
 	c.keys.RequireCurrent()
 	if class.Writes() {
 		c.keys.Release(c.log.Saved)
@@ -126,14 +139,7 @@ func (c *Copy) Begin(t *Txn, slot int, class admit.Class, r *Request) Verdict {
 	t.copy, t.lead, t.class, t.began = c, c.lead, class, r.Now
 	t.slot, t.wide = slot, slot == AnySlot || r.Wide
 	t.Tx = c.keys.Store.Begin(c.timeMs(r.NowMs, r.Now), record.Start(t.buf))
-	if t.Tx.Limit, t.Tx.Told = c.lead.limit, &c.told; c.lead.desk != nil {
-		t.Tx.Held, t.loanWait = c.lead.desk.Held(), r.LoanWait
-		t.long = r.Ticket != nil
-	}
-	if c.goneMs != 0 && class.Writes() && c.owesExpiries() {
-		return t.logOwedExpiries(r)
-	}
-	return Verdict{}
+	t.Tx.Limit, t.Tx.Told = c.lead.limit, &c.told
 }
 
 // Detach unlocks the partition for long work. It stays busy, so other commands wait, but

@@ -62,6 +62,9 @@ func (c *Copy) OweDueExpiries() {
 
 // owesExpiries reports whether a write must wait for any.
 func (c *Copy) owesExpiries() bool {
+	if c.goneMs == 0 {
+		return false
+	}
 	due := c.keys.Store.NextDeadline()
 	return due != 0 && due <= c.goneMs && admit.Decide(admit.Change, c.lead.full, false) == admit.Run
 }

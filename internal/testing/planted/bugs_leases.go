@@ -15,7 +15,7 @@ var _ = area([]bug{
 	{
 		name: "roll-call-skips-a-proposed-copy", test: "replica/partition.TestAReadNeedsTheAnswerOfACopyThatHasBeenProposed",
 		odds:  unseen,
-		edits: []edit{{"replica/partition/rollcall.go", "len(links) != len(l.required) || ", ""}},
+		edits: []edit{{"replica/partition/rollcall.go", "len(l.route)-1 == len(l.required)", "(len(l.route) > 1 || len(l.required) == 0)"}},
 	},
 	{
 		name: "no-lease-wait", test: "replica/partition.TestNewActiveOutwaitsTheLeaseThatItGranted",

@@ -4,7 +4,7 @@ package main
 // lie dormant until the drill sets them off, so nothing is expected to catch them.
 var faults = []bug{
 	{name: "hang", edits: []edit{
-		prepend("replica/partition/txn.go", "func (c *Copy) Begin(t *Txn, slot int, class admit.Class, r *Request) Verdict {", "c.plantedHang()"),
+		prepend("replica/partition/txn.go", "func (c *Copy) start(t *Txn, slot int, class admit.Class, r *Request) {", "c.plantedHang()"),
 		{file: "replica/partition/plant.go", new: hangPlant},
 	}},
 	{name: "wrong-clock", edits: []edit{
