@@ -1,6 +1,10 @@
 package check
 
-import "strings"
+import (
+	"iter"
+	"slices"
+	"strings"
+)
 
 // A gateway may run a bare command across slots, and the plain commands that are pipelined behind it, as one transaction:
 // a bundle. Each call must still give its own reply in its own turn, but streams show their changes together. A client
@@ -11,7 +15,12 @@ import "strings"
 type run struct {
 	name    int   // never 0
 	got     int64 // when its last call was answered
-	members int
+	members []member
+}
+
+type member struct {
+	serial     int
+	partitions []int
 }
 
 // noteRun is given each call of a connection in turn.
@@ -23,13 +32,21 @@ func (k *checker) noteRun(c *call) {
 	if r != nil && (r.got < c.sent || !mayBeBundled(c)) {
 		r = nil
 	}
-	if r == nil && spansSlots(c) {
+	if r == nil && !c.Unbundled && spansSlots(c) && hasSeveralGroups(c) {
 		r = &run{name: c.Serial + 1}
 	}
 	k.gateways.runs[c.conn] = r
 	if r != nil {
 		c.Run, r.got = r.name, c.got
-		r.members++
+		r.members = append(r.members, member{serial: c.Serial})
+	}
+}
+
+// noteMember is given the partitions of the call that noteRun was last given.
+func (k *checker) noteMember(c *call, partitions []int) {
+	if c.Run != 0 {
+		members := k.gateways.runs[c.conn].members
+		members[len(members)-1].partitions = partitions
 	}
 }
 
@@ -40,17 +57,67 @@ func mayBeBundled(c *call) bool {
 }
 
 // isShared reports whether several calls are in a run. It accepts nil.
-func (r *run) isShared() bool { return r != nil && r.members > 1 }
+func (r *run) isShared() bool { return r != nil && len(r.members) > 1 }
 
-// writingRuns finds the calls that may have seen their own bundle's changes, which no stream shows by themselves.
-type writingRuns map[int]bool
-
-// followsWrite is given some calls in the order of their connections, and reports whether an earlier one of this one's
-// run may write.
-func (w writingRuns) followsWrite(c *call) bool {
-	follows := w[c.Run]
-	if _, writes, _ := shape(c); writes && c.Run != 0 {
-		w[c.Run] = true
+// partitionsWith returns those of all calls that may be in one bundle with a member. Streams have named the transactions of
+// some members, and a bundle ends before one that has another name. It accepts nil.
+func (r *run) partitionsWith(serial int, id string, names map[int]*Part) (all []int) {
+	if r == nil {
+		return nil
 	}
-	return follows
+	at := slices.IndexFunc(r.members, func(m member) bool { return m.serial == serial })
+	for _, way := range []int{-1, 1} {
+		for i := at; i >= 0 && i < len(r.members); i += way {
+			if name := names[r.members[i].serial]; name != nil && name.ID != id {
+				break
+			}
+			all = append(all, r.members[i].partitions...)
+		}
+	}
+	return all
+}
+
+// neighbours are the nearest writes of a call's run, before it and from it on, that marks place in the stream. Each may be nil.
+type neighbours struct{ before, after *call }
+
+// amidSteps finds the calls that may have seen a part of a step, which no stream shows by itself. Such a call has an earlier
+// write in its run that may share a step with it, or with a later one. The calls are in the order of their connections.
+func (p *partition) amidSteps(calls []*call) map[*call]neighbours {
+	runs, amid := map[int][]*call{}, map[*call]neighbours{}
+	for _, c := range calls {
+		if c.Run != 0 && c.Fate != refused {
+			runs[c.Run] = append(runs[c.Run], c)
+		}
+	}
+	for _, members := range runs {
+		for i, c := range members {
+			before, othersBefore := p.nearestPlaced(slices.Backward(members[:i]))
+			after, othersAfter := p.nearestPlaced(slices.All(members[i:]))
+			if othersBefore && (othersAfter || after != nil) || before != nil && (othersAfter || after != nil && p.endOf(before) == p.endOf(after)) {
+				amid[c] = neighbours{before, after}
+			}
+		}
+	}
+	return amid
+}
+
+// nearestPlaced returns the first write that a mark places in the stream, if any, and whether other writes precede it.
+func (p *partition) nearestPlaced(calls iter.Seq2[int, *call]) (placed *call, others bool) {
+	for _, c := range calls {
+		if p.endOf(c) != 0 {
+			return c, others
+		}
+		_, writes, _ := shape(c)
+		others = others || writes
+	}
+	return nil, others
+}
+
+// endOf returns the last sequence of the transaction that has a call's mark, or 0 if no stream has shown that.
+func (p *partition) endOf(c *call) int64 {
+	change := p.marks[c.Mark]
+	if change == nil || change.Seq == 0 {
+		return 0
+	}
+	return change.Seq + int64(len(p.transaction(change.Seq))) - 1
 }

@@ -18,6 +18,13 @@ func TestBareCommandsAndTheirBundles(t *testing.T) {
 	first, second := bare(1, 100, 500, "MSET a <1> b <2>", "OK"), bare(1, 100, 500, "MSET a <3> b <4>", "OK")
 	rival := bare(2, 100, 500, "MSET a <3> b <4>", "OK")
 	doubt := bare(1, 100, 1000, "MSET a <1> b <2>", check.Error{Text: "UNKNOWN outcome"})
+	atLevel4 := func(e check.Event) check.Event {
+		return with(e, func(e *check.Event) { e.Atomic, e.Unbundled = false, true })
+	}
+	read := func(a, b any) check.Event { return bare(1, 100, 500, "MGET a b", []any{a, b}) }
+	stranger, onlyA := bare(2, 100, 500, "MSET a <5> b <6>", "OK"), with(plain(100, "<7>"), func(e *check.Event) {
+		e.Commands = [][]string{{"SET", "{a}2", "<7>"}}
+	})
 	const one, apart, together = "a <1>, b <2>", "a <1>, a <3>, b <2>, b <4>", "a <1>+, a <3>, b <2>+, b <4>"
 	for name, c := range map[string]struct {
 		log    string
@@ -40,6 +47,34 @@ func TestBareCommandsAndTheirBundles(t *testing.T) {
 		},
 		"its order is wrong":        {"a <3>+, a <1>, b <4>+, b <2>", []check.Event{first, second}, []check.Rule{check.RuleStreamed, check.RulePipeline}},
 		"two connections share one": {together, []check.Event{first, rival}, []check.Rule{check.RuleStreamed}},
+		"there are none at level 4": {together, []check.Event{atLevel4(first), atLevel4(second)}, []check.Rule{check.RulePipeline}},
+		"nor behind a read that is atomic there": {
+			"a <5>+, a <3>", []check.Event{with(read(nil, nil), func(e *check.Event) { e.Unbundled = true }), plain(100, "<5>"), plain(100, "<3>")},
+			[]check.Rule{check.RulePipeline},
+		},
+		"a command on one slot leads none": {
+			"a <1>+, a <3>", []check.Event{bare(1, 100, 500, "MSET a <1>", "OK"), plain(100, "<3>")}, []check.Rule{check.RulePipeline},
+		},
+		"a read behind a write is whole": {"a <1>, a <5>, b <2>, b <6>", []check.Event{first, stranger, read("<5>", "<6>")}, nil},
+		"it is torn":                     {"a <1>, a <5>, b <2>, b <6>", []check.Event{first, stranger, read("<5>", "<2>")}, []check.Rule{check.RuleSerial}},
+		"it is torn between two that ran singly": {
+			"a <1>, a <5>, a <3>, b <2>, b <6>, b <4>", []check.Event{first, stranger, read("<5>", "<2>"), second}, []check.Rule{check.RuleSerial},
+		},
+		"it is whole amid a bundle": {
+			"a <1>+, {a}2 <7>, a <5>, b <2>, b <6>", []check.Event{first, stranger, read("<1>", "<2>"), onlyA}, nil,
+		},
+		"it sees a later transaction from amid one": {
+			"a <1>+, {a}2 <7>, a <5>, b <2>, b <6>", []check.Event{first, stranger, read("<1>", "<6>"), onlyA}, []check.Rule{check.RuleSerial},
+		},
+		"it misses an earlier one from there": {
+			"a <5>, a <8>+, a <3>, b <6>", []check.Event{
+				bare(1, 100, 500, "MGET {a}2 {b}2", []any{nil, nil}), stranger, plain(100, "<8>"), read("<8>", nil), plain(100, "<3>"),
+			}, []check.Rule{check.RuleSerial},
+		},
+		"it lists a stranger's partition": {
+			"a <1>+, a <3> f in 012, b <2>+, b <4> f in 012", []check.Event{first, second}, []check.Rule{check.RuleParts},
+		},
+		"it lists its own": {"a <1>+, a <3> f in 01, b <2>+, b <4> f in 01", []check.Event{first, second}, nil},
 		"no bare command leads one": {
 			"a <5>+, a <3>, a <1>, b <2>", []check.Event{plain(50, "<5>"), plain(50, "<3>"), first}, []check.Rule{check.RulePipeline},
 		},

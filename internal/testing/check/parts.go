@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 )
@@ -61,6 +62,10 @@ func (k *checker) checkParts() {
 	within := func(some, all []int) bool {
 		return !slices.ContainsFunc(some, func(p int) bool { return !slices.Contains(all, p) })
 	}
+	anyNames := map[int]*Part{}
+	for _, s := range k.crossings.sightings {
+		anyNames[s.crossing] = cmp.Or(anyNames[s.crossing], s.name)
+	}
 	for _, s := range k.crossings.sightings {
 		x, first := k.crossings.all[s.crossing], names[s.crossing]
 		var why string
@@ -69,7 +74,8 @@ func (k *checker) checkParts() {
 			continue
 		case s.name == nil:
 			why = "is not named"
-		case !within(x.surely, s.name.Partitions) || !within(s.name.Partitions, x.perhaps) && !x.run.isShared():
+		case !within(x.surely, s.name.Partitions),
+			!within(s.name.Partitions, x.perhaps) && !within(s.name.Partitions, x.run.partitionsWith(s.crossing, s.name.ID, anyNames)):
 			why = "lists the wrong partitions"
 		case first != nil && (first.ID != s.name.ID || !slices.Equal(first.Partitions, s.name.Partitions)):
 			why = "is named otherwise in another stream"

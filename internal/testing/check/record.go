@@ -86,6 +86,8 @@ type Event struct {
 
 	// Atomic says that a bare command across slots must be, since the format level and its pipeline allow it.
 	Atomic bool `json:"atomic,omitempty"`
+	// Unbundled says that a bare command cannot have led a bundle, since the format level was below 5 until its reply.
+	Unbundled bool `json:"unbundled,omitempty"`
 
 	// Draining says that a fault is a gateway's orderly stop.
 	Draining bool `json:"draining,omitempty"`

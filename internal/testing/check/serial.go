@@ -21,6 +21,7 @@ type version struct {
 	entry
 	writer  moment // noMoment for the first, in which the key is missing
 	unknown bool   // a gap: it may have been anything
+	seq     int64  // of its step
 	from    int64  // no call that was answered before this saw it
 
 	// These are for sweeps.
@@ -87,8 +88,8 @@ func (g *precedence) addGroup(p *partition, tag string, keys []string) map[strin
 	writers := map[int64]*call{} // by the last sequence of their transactions
 	versions := map[string][]version{}
 	for _, c := range p.groups[tag] {
-		if change := p.marks[c.Mark]; change != nil && change.Seq > 0 {
-			writers[change.Seq+int64(len(p.transaction(change.Seq)))-1] = c
+		if end := p.endOf(c); end != 0 {
+			writers[end] = c
 		}
 	}
 	for _, key := range keys {
@@ -99,9 +100,13 @@ func (g *precedence) addGroup(p *partition, tag string, keys []string) map[strin
 		state = s.appliedTo(state)
 		g.addStep(p, s, writers[s.seq], keys, state, versions)
 	}
-	runs := writingRuns{}
+	amid := p.amidSteps(p.groups[tag])
 	for _, c := range p.groups[tag] {
-		if runs.followsWrite(c) || c.Fate != answered {
+		if c.Fate != answered {
+			continue
+		}
+		if n, may := amid[c]; may {
+			g.placeAmid(p, c, n, keys, versions)
 			continue
 		}
 		byKey := commandsByKey(c)
@@ -139,7 +144,7 @@ func (g *precedence) addStep(p *partition, s step, writer *call, keys []string, 
 		if last.writer != noMoment {
 			g.link(last.writer, m)
 		}
-		versions[key] = append(versions[key], version{state.get(key), m, s.gap, max(g.at(m).from, s.notBefore), s.expired != "", s.unlogged, s.timeMs})
+		versions[key] = append(versions[key], version{state.get(key), m, s.gap, s.seq, max(g.at(m).from, s.notBefore), s.expired != "", s.unlogged, s.timeMs})
 	}
 }
 
@@ -199,6 +204,27 @@ func (g *precedence) place(c *call, use keyUse, versions []version) {
 	}
 	first, last := g.fitting(versions, c.sent, c.got, func(i int) bool { return use.fits(versions[i]) })
 	g.between(m, versions, first, last)
+}
+
+// placeAmid is for a call whose replies may fit no version, or the wrong one. It still follows what its neighbour before it
+// replaced, and precedes the step of its neighbour after it.
+func (g *precedence) placeAmid(p *partition, c *call, n neighbours, keys []string, versions map[string][]version) {
+	m := g.of(c)
+	for _, key := range keys {
+		made := func(by *call) int {
+			if by == nil {
+				return -1
+			}
+			end := p.endOf(by)
+			return slices.IndexFunc(versions[key], func(v version) bool { return v.seq == end && !v.byExpiry })
+		}
+		if i := made(n.before); i > 1 {
+			g.link(versions[key][i-1].writer, m)
+		}
+		if i := made(n.after); i > 0 && versions[key][i].writer != m {
+			g.link(m, versions[key][i].writer)
+		}
+	}
 }
 
 // fitting returns the first and last versions that fit, of those that a call may have seen. Both are -1 if none does.

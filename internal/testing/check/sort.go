@@ -94,6 +94,7 @@ func (k *checker) sortCommand(c *call, parts []*call) {
 		all = append(all, PartitionOf(tag, k.count))
 	}
 	k.noteDoubts(c, all)
+	k.noteMember(c, all)
 	for _, part := range parts {
 		tag, _, known := shape(part)
 		if !known {

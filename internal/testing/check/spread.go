@@ -16,6 +16,19 @@ func spansSlots(c *call) bool {
 	return c.Relayed && single[name] != "" && (len(c.args()) > 2 || single[name] != name)
 }
 
+// keysOfBare returns each key of a bare command, with its value if it has one.
+func keysOfBare(c *call) [][]string {
+	width := 1
+	if c.args()[0] == "MSET" {
+		width = 2
+	}
+	return slices.Collect(slices.Chunk(c.args()[1:], width))
+}
+
+func hasSeveralGroups(c *call) bool {
+	return slices.ContainsFunc(keysOfBare(c), func(args []string) bool { return Tag(args[0]) != Tag(c.args()[1]) })
+}
+
 // markedParts is called once for each such call.
 func (k *checker) markedParts(c *call) []*call {
 	if c.Crosses = c.Atomic; c.Crosses {
@@ -33,11 +46,7 @@ func (k *checker) markedParts(c *call) []*call {
 
 // takeApart returns a call for each group among the keys, in the order in which they are first named.
 func (k *checker) takeApart(c *call) (parts []*call) {
-	name, width := c.args()[0], 1
-	if name == "MSET" {
-		width = 2
-	}
-	keys := slices.Collect(slices.Chunk(c.args()[1:], width))
+	name, keys := c.args()[0], keysOfBare(c)
 	replies := k.repliesByKey(c, len(keys))
 	partOf := map[string]*call{}
 	for i, args := range keys {

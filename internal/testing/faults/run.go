@@ -90,6 +90,7 @@ func Run(ctx context.Context, options Options) (_ []check.Event, err error) {
 	r.Workload.Addrs, r.Workload.Messages = r.cluster.Addrs(), !r.Workload.Sweeps
 	r.Workload.Crossings, r.Workload.OlderGateways = true, r.Mixed == testcluster.OldestRelease.Name
 	r.Workload.AtomicBare = cmp.Or(r.Cluster.Level, format.Latest) >= format.Level5
+	r.Workload.BelowLevel5 = func() bool { return !r.Workload.AtomicBare }
 	r.record.Watch(r.Workload.Addrs...)
 	if err := r.startGateways(ctx); err != nil {
 		return nil, err

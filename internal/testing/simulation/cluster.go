@@ -92,6 +92,7 @@ type cluster struct {
 	epochs      map[epochID]*epoch
 	timelines   map[int][]moment // by partition, if there is a limit on age
 	clockSpread time.Duration    // the furthest that the nodes' clocks have been apart
+	mayRise     bool             // an operator has asked to finish the upgrade
 	finishing   bool             // a node has agreed to finish the upgrade
 	loadedBy    time.Duration    // no load is slowed past this, unless it is 0
 	plotOver    bool
@@ -157,6 +158,7 @@ func (c *cluster) startLoad() {
 		config.Messages, config.Crossings, config.Sweeps = c.shape.messages, c.shape.crossings, c.shape.sweeps
 		config.Bulky = c.shape.bulky
 		config.AtomicBare = c.shape.gateway.Crossings && cmp.Or(c.shape.Level, format.Latest) >= format.Level5
+		config.BelowLevel5 = c.surelyBelowLevel5
 		if c.shape.queues {
 			config.Families = []workload.Family{workload.Queues, workload.Queues, workload.Queues, workload.Strings, workload.Transactions}
 		}

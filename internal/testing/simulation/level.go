@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/baton/internal/cluster/admin"
@@ -27,6 +28,7 @@ func (c *cluster) startUpgrade() {
 				return false
 			}
 			s := pick(c.run, c.inService()...)
+			c.mayRise = true
 			s.ask(admin.Request{Op: admin.OpFinishUpgrade}, func(_ any, err error) {
 				if err == nil && !c.finishing {
 					c.finishing = true
@@ -36,6 +38,10 @@ func (c *cluster) startUpgrade() {
 			return true
 		})
 	})
+}
+
+func (c *cluster) surelyBelowLevel5() bool {
+	return cmp.Or(c.shape.Level, format.Latest) < format.Level5 && !c.mayRise
 }
 
 // awaitLevel demands that an upgrade which some node knows to be finishing ends with no more help.

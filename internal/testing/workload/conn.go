@@ -143,8 +143,9 @@ func (c *conn) receive(idle bool) []check.Event {
 			if isBareRead(call) {
 				call.Atomic, nextIsAtomic = nextIsAtomic, false
 			}
-			if c.w.config.AtomicBare && isBare(call) {
-				call.Atomic = true
+			if isBare(call) {
+				call.Atomic = call.Atomic || c.w.config.AtomicBare
+				call.Unbundled = c.w.config.BelowLevel5 != nil && c.w.config.BelowLevel5()
 			}
 			if c.w.config.Shared && call.Commands[0][0] == "CHANGES.READ" {
 				check.Condense(call.Reply, c.w.owns)

@@ -66,6 +66,8 @@ type Config struct {
 	Sweeps bool
 	// AtomicBare says that the format level is 5 or more throughout, so every bare command across slots is atomic.
 	AtomicBare bool
+	// BelowLevel5, if set, reports that the level is surely still lower, so that no gateway bundles such commands.
+	BelowLevel5 func() bool
 	// OlderGateways says that some may be of v0.4.0, which runs a bare read across slots in parts.
 	OlderGateways bool
 	// Messages adds publishers and subscribers, on the nodes and at each gateway.
