@@ -39,7 +39,7 @@ var _ = area([]bug{
 	// So it does in an empty partition.
 	{
 		name: "flush-passes-a-loan-of-new-keys", test: "front/gateway.TestAFlushOfAnEmptyPartitionWaitsForALoan",
-		family: "sweeps", symptom: "P10 serial",
+		family: "sweeps", symptom: "P10 serial", odds: rare,
 		edits: []edit{{"storage/store/tx.go", "if !tx.replaying {\n\t\ttx.meetAll()", "if !tx.replaying && s.Len() > 0 {\ntx.meetAll()"}},
 	},
 	// A scan shows a due key that is on loan.
