@@ -158,6 +158,7 @@ func (k *checker) judge(s *survey) Report {
 	for _, id := range slices.Sorted(maps.Keys(k.partitions)) {
 		k.checkPartition(id)
 	}
+	k.checkUnserved()
 	k.checkCrossings()
 	k.fillInEvidence()
 	return k.report

@@ -107,6 +107,7 @@ type Report struct {
 	Answered, Refused, Doubtful                int // calls
 	Relayed, Calm, Sweeps                      int // calls through a gateway, those of them that had to succeed, and whole sweeps
 	Unknown                                    int // answers of gateways, each of which needs a cause
+	Outwaited                                  int // transactions that were refused in a calm, and that a fault and their rivals excuse
 	Flushes                                    int
 	Crossings                                  int // atomic calls across slots
 	Groups, Streams, Ends, Rollbacks, Branches int
@@ -136,7 +137,7 @@ func (r Report) String() string {
 		fmt.Fprintf(&b, "gateways: %d calls, %d of them while faults had to be hidden, %d answered UNKNOWN, and %d whole sweeps\n", r.Relayed, r.Calm, r.Unknown, r.Sweeps)
 	}
 	if r.Crossings > 0 {
-		fmt.Fprintf(&b, "transactions across slots: %d\n", r.Crossings)
+		fmt.Fprintf(&b, "transactions across slots: %d, of which %d ran out of time between a hidden fault and their rivals\n", r.Crossings, r.Outwaited)
 	}
 	if r.Flushes > 0 {
 		fmt.Fprintf(&b, "flushes: %d\n", r.Flushes)

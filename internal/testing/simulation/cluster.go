@@ -139,6 +139,7 @@ func runCluster(r *run, shape shape, plot func(*cluster) error) error {
 		"calls through a gateway": report.Relayed, "calls through a gateway in a calm": report.Calm, "sweeps through a gateway": report.Sweeps,
 		"subscriptions": report.Subscriptions, "subscriptions cut short": report.Dropped, "messages heard": report.Heard,
 		"transactions across slots": report.Crossings, "flushes": report.Flushes, "calls that a gateway left in doubt": report.Unknown,
+		"transactions refused in a calm, for a fault and rivals": report.Outwaited,
 	} {
 		r.counts[what] += n
 	}
