@@ -15,14 +15,19 @@ import (
 // renewalTime is how long a partition takes to say that it is not yet a transaction's turn. All its stakes are then placed again.
 const renewalTime = ledger.StakeTime / 2
 
-// giveWay drops an attempt that has met another transaction. If even its turn has not helped, what is in the way may
+// maxTurns is how many a transaction takes in a row. An older one that had no stakes yet can spoil each.
+const maxTurns = 3
+
+// giveWay drops an attempt that has met another transaction. If even some turns have not helped, what is in the way may
 // last, so the next attempt waits for that with no stakes.
 func (t *transaction) giveWay(at *share) (done bool) {
 	a, isFirst := t.attempt, !t.contended
-	if t.holds, t.contended = false, true; t.staked {
+	if t.holds, t.contended = false, true; t.staked && t.turns >= maxTurns {
+		t.turns = 0
 		t.mindSize(a)
 		return t.tryAgain(at)
 	}
+	t.turns++
 	t.endAttempt(false)
 	t.then(func() bool {
 		if a.awaited > 0 { // one that needs a partition which is out must place no stakes, or the outage would spread

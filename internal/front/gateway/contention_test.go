@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/gateway"
 )
 
@@ -164,4 +165,16 @@ func TestALargeReadThatMeetsALoanBorrowsItsKeysNext(t *testing.T) {
 			t.Errorf("it got %.100s", reply)
 		}
 	})
+}
+
+// Each turn takes about 110 ms here.
+func TestRivalsOnSlowDisksDoNotSpoilEachOthersTurns(t *testing.T) {
+	t.Parallel()
+	w := newWorldAt(t, gateway.Config{Timeout: 10 * time.Second}, format.Oldest)
+	w.slowSyncs(30 * ms)
+	w.Jitter = 4 * ms
+	luck := rand.New(rand.NewPCG(1, 0))
+	w.rush(w.dialMany(5), 20*time.Second, func(_ int, c *conn) {
+		w.takesAtMost(900*ms, func() { c.finalReply(inMulti(someKeys(luck, "MSET", " k%d v", 2+luck.IntN(2), 4)())...) })
+	})()
 }
