@@ -1,0 +1,47 @@
+# Rival transactions and hidden faults
+
+## The problem
+
+A simulated run ends with single faults that no client of a gateway may notice. Once its clients [rushed the same keys](bugs/rushes-failed-simulated-runs.md), about 1% of the seeds of `transactions`, `sweeps` and `queues` failed `P8 answered`.
+
+To find more, a scratch build left out the storm, gave two nodes syncs of 8 ms, and struck six times. It printed each step of each transaction, and each seed's slowest call, which shows a change long before failures do.
+On such disks a save takes 25 to 40 ms, and a dozen clients wait 0.3 to 0.9 s for their turns with no fault at all. So turns of 200 to 300 ms were no bug, but a line.
+
+## Three causes
+
+1. **[A transaction that was sent again lost its turn.](bugs/resent-transaction-lost-its-turn.md)** From format level 5 on it keeps its age. Level 4 has no field for that.
+2. **Turns were spoiled.** After one failed turn a transaction went on with no stakes, so younger ones took its keys. And it kept its loans for only 50 ms while it awaited another lender, which is less than a younger one's loan lasts on such disks. One took five attempts and 0.7 s so.
+   It now takes three turns in a row, and waits for four times as long as its quickest grant took, up to 200 ms. An outage of one lender can so hold a transaction's other keys for longer, once.
+3. **The rule could not hold.** Six calls were sent 0.1 to 0.3 s before a cut of 1.3 s, and waited for their turns. The first partition served again 1.7 s after the first began, and each had to be answered by 1.8 s.
+
+| 150 seeds of that build | Failed | Seeds with a call over 1.3 s | Calls over 0.9 s |
+|---|--:|--:|--:|
+| Before | 2 | 16 | 323 |
+| With ages kept | 1 | 18 | 351 |
+| And with fewer spoiled turns | 0 | 9 | 258 |
+
+Ages only change who waits. The second cure, in a scripted load at level 4 with syncs of 30 ms, shortened the longest wait as follows. Throughput rose by 2 to 6%.
+
+| Clients, keys | Before | With more patience | And three turns |
+|---|--:|--:|--:|
+| 5, 4 | 1,080 ms | 730 | 718 |
+| 8, 4 | 1,494 | 1,199 | 1,105 |
+| 5, 6 | 940 | 820 | 684 |
+| 8, 6 | 1,349 | 1,073 | 1,035 |
+
+`TestRivalsOnSlowDisksDoNotSpoilEachOthersTurns` is the first row, so it guards only the patience.
+
+## The options for the third
+
+| Option | Verdict |
+|---|---|
+| Stop the timeout while a transaction waits for its turn | Its client would give up first, and send it again. |
+| Take it back later | It gains a tenth of a second, and leaves writes in doubt. |
+| Shorter faults, or fewer rivals | That eases the test for every call. |
+| Excuse any refusal that had rivals | It would have hidden the first two causes. |
+| **Excuse it only if a fault and rivals account for all of its wait** | Chosen (`check/turns.go`), and the manual states the limit. |
+
+It must be `UNAVAILABLE`, come at the timeout, and have met both a fault and a served rival that writes one of its keys, or reads one that it writes. No half second of its wait may lack both. At level 5 only rivals count that are no younger.
+At level 4 any do, so starvation there can pass if a fault overlaps it. A second reader found that the first draft excused starvation at both levels, took two readers for rivals, and excused a busy connection for ever.
+
+The simulator's summary counts the uses.
