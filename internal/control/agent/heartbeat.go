@@ -67,6 +67,7 @@ func (a *Agent) newBeat(now host.Instant) beat {
 func (a *Agent) beat(now host.Instant) {
 	a.setPace(now)
 	b := a.newBeat(now)
+	a.saveTimes.note(a.detector.SaveTime())
 	if b.Vitals.Sync > a.Timing.SlowDelay/2 {
 		a.Journal.Probe()
 	}

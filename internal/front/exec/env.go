@@ -64,6 +64,8 @@ type Node interface {
 	UseClock(now host.Instant, moves bool) (nowMs, marginMs int64)
 	Info() command.Info
 	MemoryLimit() int64
+	// SaveTime is how long a write may take to be saved by its slowest copy, when it meets no queue.
+	SaveTime() time.Duration
 	// Totals are the cluster's.
 	Totals() *admin.Totals
 	// DialPeer blocks until it has a connection that the other node has given to Server.Adopt.

@@ -25,7 +25,7 @@ func init() {
 		"wait": (*session).wait, "waitaof": (*session).wait, "quit": (*session).quit, "reset": (*session).reset,
 		"baton|admin": (*session).batonAdmin, "baton|gateway": (*session).batonGateway, "baton|sweep": (*session).batonSweep,
 		"cluster|follow": (*session).clusterFollow, "client|maint_notifications": (*session).maintNotifications,
-		"changes.consume": (*session).changesConsume, "baton|confine": (*session).batonConfine,
+		"changes.consume": (*session).changesConsume, "baton|confine": (*session).batonConfine, "once.load": (*session).onceLoad,
 	}
 	for name, serve := range feed.Commands {
 		handlers[name] = func(s *session, args [][]byte) bool { return serve(&s.streams, args) }

@@ -54,6 +54,7 @@ func newEndpoint(p *Process, inbound *link, remote address) *endpoint {
 func (e *endpoint) expect(bytes int, end error) {
 	w := e.process.world
 	at := w.now + e.inbound.latency() + min(e.byteTime, e.inbound.from.ByteTime)*time.Duration(len(e.inbox)-e.arrived)
+	at += w.bottlenecks[e.inbound].pass(bytes, w.now)
 	e.segments = append(e.segments, segment{at, bytes, end})
 	if len(e.segments) == 1 && !e.held {
 		w.schedule(&e.arrival, at)

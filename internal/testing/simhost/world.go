@@ -61,10 +61,11 @@ type World struct {
 	hash       uint64
 	failure    error
 
-	machines []*Machine
-	routes   map[string]*Machine // by address
-	links    map[[2]*Machine]*link
-	held     []*endpoint // whose inbound data waits for a cut to heal
+	machines    []*Machine
+	routes      map[string]*Machine // by address
+	bottlenecks map[*link]*Bottleneck
+	links       map[[2]*Machine]*link
+	held        []*endpoint // whose inbound data waits for a cut to heal
 
 	threads  uint64    // ever started
 	current  *thread   // nil between threads

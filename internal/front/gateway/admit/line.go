@@ -30,9 +30,10 @@ func (p place) stale() bool { return p.client.ticket != p.ticket }
 
 // Waiter is a client, as the lines know it.
 type Waiter struct {
-	TakeTurn func()
-	Arrears  arrears
-	behindAt host.Instant // when it was last counted as behind
+	TakeTurn    func()
+	Arrears     arrears
+	behindAt    host.Instant // when it was last counted as behind
+	floodsUntil host.Instant
 
 	// Where it stands, if line is not nil.
 	Line   *Line

@@ -18,7 +18,8 @@ import (
 // input of a thousand pipelines, it would start far more than it could finish.
 
 const (
-	roundWeight = 128 << 10
+	// A round may start roundWeight for each linksPerRound links, since it writes to them all, up to mostRounds times that.
+	roundWeight, linksPerRound, mostRounds = 128 << 10, 8, 16
 	// A turn is short enough for everybody in line to have one in two periods, but no longer than turnWeight. On the
 	// worker it is long enough to be worth its system calls.
 	turnWeight, leastWorkerTurn = 32 << 10, 8 << 10
@@ -68,20 +69,21 @@ func (t *Turns) TurnIn(l *Line) int {
 // ServeLines ends a round's starting of commands. The windows' lines have a round's room of their own, so that neither
 // they nor the worker's can starve the other.
 func (t *Turns) ServeLines() {
-	owed := max(roundWeight/2-t.RoundLeft, 0) // or lone commands could starve the line
+	round := roundWeight * min(max(int(t.LinksUp.Load())/(t.Config.Workers*linksPerRound), 1), mostRounds)
+	owed := max(round/2-t.RoundLeft, 0) // or lone commands could starve the line
 	for t.RoundLeft += owed; t.Line.Waiting > 0 && t.RoundLeft > 0; {
 		t.giveTurn(&t.Line)
 	}
-	t.Line.Done.Add(roundWeight+owed-t.RoundLeft, t.Now, t.Period())
+	t.Line.Done.Add(max(round+owed-t.RoundLeft, 0), t.Now, t.Period())
 	served := 0
-	for t.RoundLeft = roundWeight; served < len(t.Opened) && t.RoundLeft > 0; served++ {
+	for t.RoundLeft = round; served < len(t.Opened) && t.RoundLeft > 0; served++ {
 		win := t.Opened[served]
 		if win.opened = win.Waiting > 0 && t.HasRoomIn(win); win.opened {
 			t.Opened = append(t.Opened, win)
 			t.giveTurn(&win.Line)
 		}
 	}
-	t.Opened, t.RoundLeft = slices.Delete(t.Opened, 0, served), roundWeight
+	t.Opened, t.RoundLeft = slices.Delete(t.Opened, 0, served), round
 }
 
 func (t *Turns) giveTurn(l *Line) {

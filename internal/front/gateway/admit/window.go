@@ -12,8 +12,8 @@ import (
 // the load, a command that starts is answered in time, and the rest wait where they cannot be in doubt.
 //
 // Work is counted by weight: the bytes of a request and of the reply that it is expected to get. Each queue has a window
-// for its light requests, so that a hot partition fills only its own. Heavy ones are bounded by the network, so they
-// share their link's. So do light ones while it is congested, since hundreds of queues' windows add up to too much.
+// for its light requests, so that a hot partition fills only its own. Their sizes follow their link's credit (credit.go).
+// Heavy ones are bounded by the network, so they share their link's window. So do light ones while it is congested.
 //
 // A transaction or script that may publish is not over until its messages are posted, and counts for that long. Those have
 // a window of their own, so that a channel's home which is slow or out holds up no other command. The heavy ones have
@@ -24,12 +24,10 @@ const (
 	RequestBytes = 192
 	// HeavyWeight is that from which a request counts against its link's window.
 	HeavyWeight = 32 << 10
-	// A window's size is its least, and twice what was answered in the last period, up to its most.
+	// A window's size is its least, and more by what was answered in the last period, up to its most.
 	leastLight, mostLight = 64 << 10, 2 << 20
 	// LeastHeavy and mostHeavy are those of a link.
 	LeastHeavy, mostHeavy = 1 << 20, 16 << 20
-	// The least sizes of hundreds of queues add up to too much, so they lapse on a link with this many requests in flight.
-	busyLinkRequests = 2048
 	// Bytes say nothing of a script's time. So the least size is only a few requests while those have proved too slow for it.
 	leastStrained = 2 << 10
 	// leastOfAllCrossings lets three homes fill their windows, and leave room for others.
@@ -61,9 +59,15 @@ func (t *Turns) Lately(l *Line) int { return l.Done.Add(0, t.Now, t.Period()) }
 
 // Pressure is what makes the windows of a queue, or that of a home, smaller.
 type Pressure struct {
-	OnLink *int // the requests in flight on its link
 	// StrainedUntil is a timeout after its requests were last found too slow.
 	StrainedUntil host.Instant
+}
+
+func (p *Pressure) least(now host.Instant) int {
+	if now < p.StrainedUntil {
+		return leastStrained
+	}
+	return leastLight
 }
 
 // Window is the weight of some unanswered requests, and the clients that wait to add to it.
@@ -73,6 +77,7 @@ type Window struct {
 	Count    int          // of the requests
 	MovedAt  host.Instant // when one was last answered, or the first began
 	Pressure *Pressure    // of its queue or home; nil for a link's
+	Credit   *Credit      // of its link, if it is a queue's or a gate
 	OfHome   bool         // it is a home's, for its crossings
 	// OfAll says that it is an account's, for the crossings of all homes (queue/pacing.go).
 	OfAll  bool
@@ -83,32 +88,25 @@ type Window struct {
 
 // HasRoomIn leaves out whether others are waiting, which IsFull asks too.
 func (t *Turns) HasRoomIn(win *Window) bool {
+	if win.Credit != nil {
+		return t.hasCreditFor(win)
+	}
 	return win.Load-win.Stage.overlooked() < t.SizeOf(win)
 }
 
-// SizeOf returns the weight that a window may hold now.
+// SizeOf returns the weight that a window which has no credit may hold now.
 func (t *Turns) SizeOf(win *Window) int {
-	least, most := leastLight, mostLight
 	switch {
 	case win.OfAll:
 		return min(leastOfAllCrossings+3*t.Lately(&win.Line), mostHeavy) // less, since a take-back queues too
 	case win.Stage != nil:
 		return min(win.Stage.Least+t.Lately(&win.Line), mostHeavy)
 	case win.Pressure == nil:
-		least, most = LeastHeavy, mostHeavy
-	case win.OfCrossings():
-		if win.Count >= MostCrossings {
-			return 0
-		}
-		if most = mostHeavy; t.Now < win.Pressure.StrainedUntil {
-			least = leastStrained
-		}
-	case *win.Pressure.OnLink >= busyLinkRequests:
-		least = 1
-	case t.Now < win.Pressure.StrainedUntil:
-		least = leastStrained
+		return min(LeastHeavy+2*t.Lately(&win.Line), mostHeavy)
+	case win.Count >= MostCrossings:
+		return 0
 	}
-	return min(least+2*t.Lately(&win.Line), most)
+	return min(win.Pressure.least(t.Now)+2*t.Lately(&win.Line), mostHeavy)
 }
 
 // StuckAfter is how long a window may go without an answer before that is taken for an outage.
@@ -124,15 +122,22 @@ func (t *Turns) IsFull(win *Window) bool { return win.Waiting > 0 || !t.HasRoomI
 
 // Burden adds a request's weight.
 func (win *Window) Burden(weight int, now host.Instant) {
-	if win.Load == 0 {
-		win.MovedAt = now
-	}
-	win.Load += weight
+	win.hold(weight, now)
 	win.Count++
+	if c := win.Credit; c != nil {
+		c.Gate.hold(weight, now)
+	}
 	for _, sum := range win.Stage.Sums() {
 		sum.Burden(weight, now)
 		sum.Stage.attribute(win.Stage, weight)
 	}
+}
+
+func (win *Window) hold(weight int, now host.Instant) {
+	if win.Load == 0 {
+		win.MovedAt = now
+	}
+	win.Load += weight
 }
 
 // Lighten undoes Burden, and has the window's line served at the end of the round.
@@ -142,7 +147,15 @@ func (t *Turns) Lighten(win *Window, weight int) {
 		sum.Stage.attribute(win.Stage, -weight)
 	}
 	win.Count--
-	if win.Load -= weight; win.Waiting > 0 && !win.opened {
+	t.release(win, weight)
+	if c := win.Credit; c != nil {
+		t.release(&c.Gate, weight)
+	}
+}
+
+func (t *Turns) release(win *Window, weight int) {
+	win.Load -= weight
+	if win.Waiting > 0 && !win.opened {
 		win.opened, t.Opened = true, append(t.Opened, win)
 	}
 }
@@ -151,6 +164,10 @@ func (t *Turns) Lighten(win *Window, weight int) {
 func (t *Turns) NoteMoved(win *Window, weight int) {
 	win.MovedAt = t.Now
 	win.Done.Add(weight, t.Now, t.Period())
+	if c := win.Credit; c != nil {
+		c.Gate.MovedAt = t.Now
+		c.Gate.Done.Add(weight, t.Now, t.Period())
+	}
 	for _, sum := range win.Stage.Sums() {
 		t.NoteMoved(sum, weight)
 	}

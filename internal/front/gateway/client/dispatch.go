@@ -100,6 +100,9 @@ func (c *client) judge(st *step) verdict {
 		return starts
 	case c.mustWait(st):
 		c.leaveLine()
+		if refused := c.refusesBehindRead(st); refused {
+			return overloads
+		}
 		return waits
 	case c.worker.Config.Keeper != nil:
 		if v := c.awaitTrail(st); v != starts {

@@ -3,20 +3,34 @@ package client
 import (
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/gateway/admit"
+	"example.com/baton/internal/front/gateway/queue"
 )
 
 func (c *client) fallsBehind(next *step) bool {
-	return c.worker.turns.FallsBehind(&c.waiting, c.Socket.Buffered()-len(next.text))
+	buffered := c.Socket.Buffered()
+	in := admit.Input{Backlog: buffered - len(next.text), Received: c.Socket.Offset() + int64(buffered), Unread: c.Socket.Unread()}
+	return c.worker.turns.FallsBehind(&c.waiting, in)
+}
+
+// refusesBehindRead reports whether to refuse a write that has to wait for its client's read, and if so ends that wait.
+// It would hold up all of a flood for a round trip.
+func (c *client) refusesBehindRead(st *step) bool {
+	if c.blocker == nil || c.blocker != c.hot.awaited || !c.worker.turns.Floods(&c.waiting) || c.turnAway(st) != overloads {
+		return false
+	}
+	c.blocker, c.hot.awaited = nil, nil
+	return true
+}
+
+// startsTooLate reports whether a write that has had to wait might well be unanswered at its timeout.
+func (c *client) startsTooLate(q *queue.Queue, st *step) bool {
+	return (st.spec.Write || st.spec.Name == "exec") && c.dueIn(q).Sub(c.worker.Now) < q.TimeNeeded()
 }
 
 // soundsBacklog reports whether to read ahead, so that fallsBehind will know how much the client has sent.
 func (c *client) soundsBacklog() bool {
-	w, b := c.worker, &c.waiting.Arrears
-	if b.Since == 0 || !w.turns.MayRefuse() || w.Now.Sub(b.Since) < w.Config.RefuseAfter/2 {
-		return false
-	}
-	crowded := 2*w.turns.Waiting >= w.turns.Crowd() || w.Now < w.turns.Overload.CrowdedUntil
-	return crowded && c.Socket.Arriving() && c.Socket.Buffered() < b.Taken+b.Taken/2 && w.Hall.budget.used() < w.Hall.budget.limit/2
+	w := c.worker
+	return c.Socket.Buffered() < w.turns.WantedBacklog(&c.waiting) && c.Socket.Arriving() && w.Hall.budget.used() < w.Hall.budget.limit/2
 }
 
 // turnAway is the verdict on a command that is not to wait. One that is about the connection must still run.

@@ -36,13 +36,35 @@ func (c *client) admit(st *step) verdict {
 		c.queueUp(&t.Line, st, weight, host.Never)
 		return waits
 	}
-	if q != nil && (!inTurn || t.From != &win.Line) && w.turns.IsFull(win) {
-		if v := c.awaitWindow(q, win, st, weight); v != starts {
+	if q != nil {
+		if v := c.pass(q, win, st, weight, inTurn); v != starts {
 			return v
 		}
 	}
 	t.Left, t.RoundLeft = t.Left-weight, t.RoundLeft-weight
 	c.waiting.Arrears.Taken += len(st.text)
+	return starts
+}
+
+// pass is admit for a command's window, and for the gate before that.
+func (c *client) pass(q *queue.Queue, win *admit.Window, st *step, weight int, inTurn bool) verdict {
+	t := &c.worker.turns
+	if !inTurn || t.From != &win.Line {
+		credit := win.Credit
+		if credit != nil && t.IsShut(credit) && c.waiting.Line != &win.Line && (!inTurn || t.From != &credit.Gate.Line) {
+			if v := c.awaitWindow(q, &credit.Gate, st, weight); v != starts {
+				return v
+			}
+		}
+		if t.IsFull(win) {
+			if v := c.awaitWindow(q, win, st, weight); v != starts {
+				return v
+			}
+		}
+	}
+	if c.held.ended >= t.Now && c.startsTooLate(q, st) {
+		return c.turnAway(st)
+	}
 	return starts
 }
 
@@ -88,28 +110,35 @@ func (c *client) destination(st *step) (q *queue.Queue, win *admit.Window, weigh
 // awaitWindow is admit for a command whose window has no room for it.
 func (c *client) awaitWindow(q *queue.Queue, win *admit.Window, st *step, weight int) verdict {
 	w, timeout := c.worker, c.worker.Config.Timeout
+	w.turns.NoteLimited(&q.Link.Credit)
 	moving := w.Now.Sub(win.MovedAt) < win.StuckAfter(timeout)
 	until, end := c.startsBy(q, win), expires
 	// Heavy mail goes from line to line, so a short one does not show that there is no overload.
 	if moving && w.turns.MayRefuse() && (win.Waiting >= w.turns.Crowd() || win.Stage != nil || win.Pressure == nil && w.Now.Sub(win.Since) >= timeout/2) {
 		until, end = c.dueIn(q).Add(-w.AnswerTime()), overloads
 	}
+	refuses := w.turns.Refuses()
 	switch {
-	case !moving && q.Head == nil && !win.OfCrossings(): // it is other partitions that are stuck
+	case !moving && q.Head == nil && !win.OfCrossings() && (!refuses || win != &q.Link.Credit.Gate): // it is other partitions that are stuck
 		return starts
 	case w.Now >= until:
 		return end
 	case c.waitedOutAnOutage(q):
 		return expires
-	case c.waiting.Line == &win.Line:
-		c.waiting.Until = min(until, w.Now.Add(timeout/4))
-	case moving && (c.fallsBehind(st) || w.turns.TooLong(&win.Line, weight)):
+	case !refuses && w.Now.Sub(win.MovedAt) >= win.StuckAfter(timeout)/2: // it may be an outage, and no overload
+	case c.fallsBehind(st), !refuses && c.waiting.Line != &win.Line && w.turns.TooLong(&win.Line, weight):
 		return c.turnAway(st)
-	default:
-		c.leaveLine()
-		c.fixDue()
-		c.queueUp(&win.Line, st, weight, min(until, w.Now.Add(timeout/4)))
+	case w.Config.RefuseAfter > 0: // so that it is found to be behind even where it stands
+		until = min(until, c.waiting.Arrears.Since.Add(w.turns.Patience()))
 	}
+	until = min(until, w.Now.Add(timeout/4))
+	if c.waiting.Line == &win.Line {
+		c.waiting.Until = until
+		return waits
+	}
+	c.leaveLine()
+	c.fixDue()
+	c.queueUp(&win.Line, st, weight, until)
 	return waits
 }
 

@@ -73,6 +73,7 @@ type Link struct {
 	Flying    int
 	Writes    uint64 // counts the times that out has been offered to the socket
 	Heavy     admit.Window
+	Credit    admit.Credit
 	ToldName  bool // the node knows whose the connection is
 	ToldWide  bool // the node knows the listener's topics that any partition may have
 	// Briefs counts the times that the node has been told a feed's topics, and Briefed those that it has taken.
@@ -257,6 +258,9 @@ func (l *Link) finish() {
 	}
 	now, wasFull := l.Nodes.Now, l.Out.Blocked
 	l.Writes++
+	if l.Credit.Gate.Load > 0 {
+		l.reportLoad()
+	}
 	n, err := l.Out.Flush(l.Socket, now)
 	if err != nil {
 		l.fail(err)
@@ -309,7 +313,7 @@ func (l *Link) listen() error {
 	heard, readErr := l.Socket.Fill()
 	came := len(l.Socket.Input()) - had
 	if heard {
-		if a := l.Nodes; l.QuietSince != 0 && l.Flying >= admit.Crowd && a.Now.Sub(l.QuietSince) >= max(a.Period(), a.Config.RefuseAfter) {
+		if a := l.Nodes; l.QuietSince != 0 && l.Flying > 0 && a.Now.Sub(l.QuietSince) >= max(a.Period(), a.Config.RefuseAfter) {
 			a.board.Turns.Excuse(a.Now.Sub(l.QuietSince)) // the node has stalled, or this gateway has
 		}
 		l.QuietSince, l.Pinged = 0, false
@@ -363,6 +367,8 @@ func (l *Link) hear(input []byte) (n int, err error) {
 	case first.Kind == '$': // see listener.brief
 		l.Briefed, _ = resp.ParseInt(first.Text)
 		l.Nodes.Listener.Wake()
+	case first.Kind == '+' && once.IsRoom(first.Text):
+		err = l.hearRoom(first.Text)
 	case first.Kind == '+' && l.Identified:
 		l.Nodes.board.Cluster.with((*public.Pin).Heard)
 	case first.Kind == '%' && !l.Identified:

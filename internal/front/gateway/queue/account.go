@@ -89,7 +89,12 @@ func (a *Account) MakeQueues() {
 	}
 }
 
-func (q *Queue) setLink(to *link.Link) { q.Link, q.OnLink = to, &to.Flying }
+func (q *Queue) setLink(to *link.Link) {
+	q.Link = to
+	q.light.Pressure, q.mailing.Pressure, q.mailing.OfMail = &q.Pressure, &q.Pressure, true
+	q.Account.Turns.Charge(&q.light, &to.Credit)
+	q.Account.Turns.Charge(&q.mailing, &to.Credit)
+}
 
 // LoseLink implements link.Traffic.
 func (a *Account) LoseLink(l *link.Link) {

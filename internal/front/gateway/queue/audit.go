@@ -9,16 +9,16 @@ import (
 
 // Recount is a test build's check of a worker's queues and windows.
 type Recount struct {
-	Pace    invariant.Pace
-	windows map[*admit.Window]windowLoad
-	flying  map[*link.Link]int
+	Pace            invariant.Pace
+	windows         map[*admit.Window]windowLoad
+	flying, charged map[*link.Link]int
 }
 
 type windowLoad struct{ weight, requests int }
 
 // Begin forgets the last one.
 func (u *Recount) Begin() {
-	u.windows, u.flying = map[*admit.Window]windowLoad{}, map[*link.Link]int{}
+	u.windows, u.flying, u.charged = map[*admit.Window]windowLoad{}, map[*link.Link]int{}, map[*link.Link]int{}
 }
 
 // End panics unless the windows and links have what their requests add up to.
@@ -28,6 +28,7 @@ func (u *Recount) End() {
 	}
 	for l, flying := range u.flying {
 		invariant.Equal("the number of a link's requests in flight", l.Flying, flying)
+		invariant.Equal("the load on a link's credit", l.Credit.Gate.Load, u.charged[l])
 	}
 }
 
@@ -85,6 +86,7 @@ func (u *Recount) checkQueue(q *Queue) {
 	u.expect(&q.light)
 	u.expect(&q.mailing)
 	u.expect(&q.lanes.window)
+	u.charged[q.Link] += q.light.Load + q.mailing.Load
 	var last *Request
 	var reads, flying, flyingBytes int
 	number, sent := q.Floor, true

@@ -2,8 +2,10 @@ package queue
 
 import (
 	"slices"
+	"time"
 
 	"example.com/baton/internal/front/gateway/admit"
+	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/platform/host"
 )
@@ -11,7 +13,6 @@ import (
 // mailWindowOf returns the window that a request which may publish counts against.
 func (q *Queue) mailWindowOf(weight int, publications pubsub.Publications) *admit.Window {
 	if weight < admit.HeavyWeight {
-		q.mailing.Pressure, q.mailing.OfMail = &q.Pressure, true
 		return &q.mailing
 	}
 	a, home := q.Account, ""
@@ -46,7 +47,6 @@ func (q *Queue) WindowFor(weight int) *admit.Window {
 	if weight >= admit.HeavyWeight || q.Link.Congested {
 		return &q.Link.Heavy
 	}
-	q.light.Pressure = &q.Pressure
 	return &q.light
 }
 
@@ -73,6 +73,25 @@ func (p *Pool) Unload(r *Request) {
 	}
 }
 
+// TimeNeeded is how much of its timeout a write that has had to wait must have left, if it is to start here.
+func (q *Queue) TimeNeeded() time.Duration {
+	var oldest time.Duration
+	if r := q.Head; r != nil && r.sentAt != 0 && !q.Upset {
+		oldest = q.Account.Now.Sub(r.sentAt)
+	}
+	return q.Account.Turns.TimeNeeded(&q.Link.Credit, oldest)
+}
+
+func (r *Request) trip() admit.Trip {
+	switch {
+	case r.window.OfMail:
+		return admit.ToPost
+	case r.Verb == once.Write:
+		return admit.ToSave
+	}
+	return admit.ToRead
+}
+
 // NoteAnswer learns from a request that is about to be unloaded.
 func (p *Pool) NoteAnswer(r *Request, replyBytes int) {
 	if x := r.Crossing; x != nil && x.weight > 0 {
@@ -80,6 +99,9 @@ func (p *Pool) NoteAnswer(r *Request, replyBytes int) {
 	}
 	if win := r.window; win != nil {
 		p.Turns.NoteMoved(win, r.Weight)
+		if win.Credit != nil && r.sentAt != 0 {
+			p.Turns.NoteTime(win.Credit, r.trip(), p.Now.Sub(r.sentAt))
+		}
 		if r.shared {
 			replyBytes /= sharedFraction
 		}
