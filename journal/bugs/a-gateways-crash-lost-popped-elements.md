@@ -26,7 +26,7 @@ A bundle of bare writes has one number for several commands, and so breaks its t
 - A crash in a gateway's first second ended the supervisor, lest some input crash every gateway in turn. It now gives up at the third such crash in a row (`TestAPopOutlivesACrashInAGatewaysFirstSecond`).
 - A pop whose partition did not answer the next gateway within half a timeout had its connection closed, though the pop then ran. A number now says that its connection pops. Such a connection waits apart, for ten minutes at most, while the others are served (`TestAPopOutlivesACrashBesideAnOutage`). Those that wait come back together, once all their partitions have answered.
 
-[Three more](pops-ran-without-a-trail.md) were pops that ran without a trail.
+[Four more](pops-ran-without-a-trail.md) were pops that ran without a trail.
 
 A crash in a handover or a takeover has [its own file](a-crash-in-a-handover-lost-popped-elements.md), as have [pops that had no trail](pops-ran-without-a-trail.md).
 

@@ -171,3 +171,34 @@ func TestAPopBehindAWriteInDoubtOutlivesACrash(t *testing.T) {
 	w.HealAll()
 	c.expect("-UNAVAILABLE…", `$"job"`, "-UNAVAILABLE…").expectEnd()
 }
+
+// A successor lacks its subscription, and must tell the messages that it has had from its replies.
+func TestASubscribersPopOutlivesACrash(t *testing.T) {
+	for name, size := range map[string]int{"behind whole messages": 1, "behind half a message": 8 << 20} {
+		t.Run(name, func(t *testing.T) {
+			w, k := newSupervisedWorld(t)
+			other, text := w.keyApartFrom("q"), strings.Repeat("x", size)
+			c := w.dial().says("HELLO 3", "%…", "SUBSCRIBE news", ">…", "RPUSH q job", ":1", "LPOP {q}none", "_")
+			w.Cut(w.front, w.active(other))
+			c.send("ECHO first", "GET "+other, "LPOP q") // the read holds the element back
+			w.pass(50 * ms)
+			c.expect(`$"first"`)
+			w.dial().says("PUBLISH news "+text, ":1")
+			w.pass(50 * ms)
+			if left := k.Remains(0, k.read, k.written); left == nil || len(left.RestOfPush) > 0 != (size > 1) {
+				t.Fatalf("a crash would leave %.200v", left)
+			}
+			w.front.Process().Pause()
+			for c.SetTimeout(50 * ms); ; { // what the kernel has taken still arrives
+				block := make([]byte, 64<<10)
+				n, err := c.Read(block)
+				if c.in = append(c.in, block[:n]...); err != nil {
+					break
+				}
+			}
+			c.crash()
+			w.HealAll()
+			c.expect(">"+message("news", text)[1:], "-UNAVAILABLE…", `$"job"`).expectEnd()
+		})
+	}
+}

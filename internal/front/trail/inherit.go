@@ -6,7 +6,7 @@ const forgotten = 4 << 29
 // Inherit makes a new trail whole with what another has left, if that fits. Nobody else may have used the connection
 // since, and no write may be unanswered. It must not advance until all of that has been repeated.
 func (t *Trail) Inherit(r *Remains) {
-	bytes := len(r.Input)
+	bytes := len(r.Input) + len(r.RestOfPush)
 	for _, reply := range r.Replies {
 		bytes += headBytes + len(reply)
 	}
@@ -17,6 +17,9 @@ func (t *Trail) Inherit(r *Remains) {
 	t.Begin(r.State, Prelude{Input: r.Input, ReplyBytes: int(r.Written)}, nil)
 	t.Waits(r.WaitsSinceMs)
 	t.Unsettled(r.Unsettled)
+	if len(r.RestOfPush) > 0 {
+		t.Pushed(0, r.RestOfPush)
+	}
 	first := t.start.Input
 	for command, reply := range r.Replies {
 		t.Replied(first+command, reply)

@@ -16,7 +16,7 @@ func TestATrailThatIsInheritedLeavesTheSameRemains(t *testing.T) {
 			State: []byte("state"), Input: []byte("LPOP a\r\nGET b\r\nBLPOP c 0\r\n"), Written: 9, WaitsSinceMs: 5,
 			Replies:   map[uint64][]byte{0: bytes.Repeat([]byte("x"), size), 8: []byte("_\r\n")},
 			BlockedMs: map[uint64]int64{15: 4}, Unanswered: map[uint64]trail.Number{},
-			Mailed: map[uint64]trail.Mailed{3: {Partition: 2, Answer: []byte("receipt")}}, Unsettled: true,
+			Mailed: map[uint64]trail.Mailed{3: {Partition: 2, Answer: []byte("receipt")}}, Unsettled: true, RestOfPush: []byte("x\r\n"),
 		}
 		heir := memory.NewTrail(nil, read, written)
 		heir.Inherit(left)

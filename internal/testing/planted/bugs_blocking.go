@@ -22,6 +22,10 @@ var _ = area([]bug{
 		edits: []edit{{"front/gateway/client/trailing_pops.go", "\t\tc.task.RunBy(due)\n\t\treturn waits\n", ""}},
 	},
 	{
+		name: "push-counts-as-a-reply", test: "front/gateway.TestASubscribersPopOutlivesACrash", odds: unseen,
+		edits: []edit{{"front/trail/pushes.go", "r.Written -= sent", "r.Written -= 0"}},
+	},
+	{
 		name: "trail-forgets-a-receipt", test: "front/gateway.TestAPopThatPublishesOutlivesACrashAfterItsReceipt", odds: unseen,
 		edits: []edit{{"front/gateway/client/publisher.go", "\tc.logMailed(q, r, receipt, reply)\n", ""}},
 	},

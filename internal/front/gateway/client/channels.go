@@ -77,6 +77,7 @@ func (c *client) takePushes(now host.Instant) pubsub.Taking {
 	}
 	before := len(c.out.Buf)
 	t := c.subscriber.Mailbox.Take(&c.out.Buf, c.out.Unsent(), func(bytes int) bool { return !scarce(bytes) })
+	c.logPushes(before)
 	if c.batchEnded = c.batchEnded || len(c.out.Buf) > before; t.Answer != nil {
 		c.busy = false
 		c.advanceRun()

@@ -46,8 +46,8 @@ type trailing struct {
 	// waits says that the next command is to be offered again once the replies before it are written.
 	waits bool
 	delay delay
-	// ends says that a predecessor has left a write in doubt, which might land behind any that started here. So the client
-	// only gets the replies that it is owed, and is then closed.
+	// ends says that a predecessor has left a write in doubt, which might land behind any that started here, or has taken the
+	// client's subscriptions with it. So the client only gets the replies that it is owed, and is then closed.
 	ends bool
 }
 
@@ -87,6 +87,7 @@ func (c *client) takeUp(r *trail.Remains) {
 		return
 	}
 	t.Repeat(r.Written)
+	t.FinishPush(r.RestOfPush)
 	if r.WaitsSinceMs != 0 {
 		c.resumeWait(time.Duration(c.desk.NowMs()-r.WaitsSinceMs) * time.Millisecond)
 	}
@@ -236,7 +237,23 @@ func (c *client) logReply(step moving.Step, reply []byte) {
 }
 
 // logDoubt comes before the reply that leaves the client in doubt is logged.
-func (c *client) logDoubt() { c.trailing.trail.Unsettled(c.move.unsettled || c.trailing.ends) }
+func (c *client) logDoubt() {
+	c.trailing.trail.Unsettled(c.move.unsettled || c.state.Subscribed || c.trailing.ends)
+}
+
+// logPushes is given where in the output's buffer they begin.
+func (c *client) logPushes(start int) {
+	switch t := c.trailing.trail; {
+	case !t.Whole() || start == len(c.out.Buf):
+	case c.popsAmidPushes():
+		t.Pushed(start-c.out.Sent, c.out.Buf[start:])
+	default:
+		t.Break()
+	}
+}
+
+// popsAmidPushes reports whether a subscriber is worth a trail. Under RESP2 it cannot pop.
+func (c *client) popsAmidPushes() bool { return c.trailing.trail.MaySpill && c.out.Proto == 3 }
 
 func (c *client) NoteNumber(q *queue.Queue, r *queue.Request) {
 	switch {
@@ -294,7 +311,7 @@ func (c *client) quiet() bool { return c.head == nil && c.out.Unsent() == 0 }
 
 // beginTrail makes the broken trail of a quiet client whole, if it can.
 func (c *client) beginTrail(begun trail.Prelude) {
-	if c.settle(); c.state.Subscribed || c.repeats() || c.state.Portable().Caching != 0 {
+	if c.settle(); c.state.Subscribed && !c.popsAmidPushes() || c.repeats() || c.state.Portable().Caching != 0 {
 		return
 	}
 	c.logDoubt()

@@ -50,7 +50,7 @@ func (c *client) awaitTrail(st *step) verdict {
 		return starts
 	}
 	switch t.MaySpill = true; {
-	case t.Whole() || c.repeats() || c.state.Subscribed:
+	case t.Whole() || c.repeats() || c.state.Subscribed && !c.popsAmidPushes():
 	case c.quiet():
 		c.beginAtPop()
 	default:
