@@ -21,7 +21,7 @@ Mend these before anything else. The loads that fail are new, but they are fault
 
 - **Losses that a server can fix,** in `docs/known-issues.md`, each with a case: a supervised gateway's crash during a handover or a takeover; and a client that is closed in silence to free memory. `NOSCRIPT` at a handover under a `WATCH` also remains.
 - A bare write that is sent just as its home goes out gets `UNKNOWN`, as a `SET` would: only the home knows whether it has committed. What could be mended is that it then holds up its connection's healthy partitions.
-- Not traced: with four kills of a supervised gateway, Celery ran one of 4,000 tasks twice and left one unacknowledged. The order of messages that broke once with rarer ticks was not found again in 2,250 seeds.
+- Not traced: the order of messages that broke once with rarer ticks was not found again in 2,250 seeds.
 - By reading only: if a copy with a full disk restarts in the middle of a search for history, an unnamed stream there may wait until it has room.
 - Not run yet: 10,000 new seeds; the on-sale through a gateway with two consumers, a kill, a freeze and a stalled disk; a new tester for shared loans and bundles, for the removal of level 3, and for the gateway's split; a check of all promises under faults at a high rate.
 

@@ -34,7 +34,7 @@ func remainsOf(m *moving.Moved) *trail.Remains {
 	bare := *m
 	bare.Input, bare.PopWaited, bare.InputWaited = nil, 0, 0
 	bare.Topics, bare.Places, bare.Ticket = nil, nil, nil // its places would be out of date by a crash
-	state, _ := cbor.Marshal(bare) // it has only plain fields
+	state, _ := cbor.Marshal(bare)                        // it has only plain fields
 	return &trail.Remains{State: state, Input: m.Input, Unsettled: len(m.Topics) > 0}
 }
 
