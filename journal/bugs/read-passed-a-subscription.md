@@ -54,4 +54,5 @@ One that arrives during the wait is listed too (`TestAReadFollowsASubscriptionTh
 **Still open, with no fix tried for want of time.**
 
 - A connection in line for an overloaded worker (`TestKnownIssueAReadPassesASubscriptionThatWaitsItsTurn`). That test held for a while, since it tried only moments at which the turn came before the read. Reading such connections at once would undo [what lets a gateway serve a surge](../gateway-overload.md#a-surge-of-single-commands).
-- During a handover, a caller's two connections are in different processes for a moment, and each has its own list (`TestKnownIssueAReadPassesASubscriptionAtAHandover`). An independent tester of the clients (a model) missed 11 and 18 results in two runs of 120 handovers.
+
+The same at a handover [has been fixed](a-handover-split-one-server-in-two.md).

@@ -1,6 +1,6 @@
 # Handovers and hidden crashes lose, revive or share scripts
 
-**Found by** independent testers of the tools and of access (a model). It is still open.
+**Found by** independent testers of the tools and of access (a model).
 
 **How it shows,** and the causes by reading:
 
@@ -9,6 +9,4 @@
 - Scripts that a gateway of v0.4.0 hands over have no owner, so they stay everyone's.
 - A connection that has a `WATCH` during a handover lacks the scripts that its pool loads afterwards.
 
-**Tried.** Nothing yet.
-
-**Cases.** In `e2e/known`: `access/flood_and_crash_drop_others_scripts.py`, `access/crash_undoes_a_script_flush.py` and `handover_hides_a_script_from_a_watch.py`. The handover from v0.4.0 has none.
+The first two [were fixed with the pops](a-gateways-crash-lost-popped-elements.md), and the last [by surveys](a-handover-split-one-server-in-two.md). The handover from v0.4.0 is still a known issue.

@@ -37,7 +37,7 @@ func predecessor(t *testing.T) (addr string, successor *wire, outcome <-chan err
 		_, _, _ = node.Close(), successors.Close(), successor.Close()
 	})
 	go func() {
-		s, err := Brief(must(successors.Accept()), g, ports, nil)
+		s, err := (&Family{Gateway: g}).Brief(must(successors.Accept()), ports)
 		if err == nil {
 			err = s.HandOver(nil)
 		}

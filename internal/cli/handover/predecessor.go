@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"example.com/baton/changes"
-	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/front/gateway/moving"
 	"example.com/baton/internal/platform/system"
 )
@@ -21,8 +20,8 @@ const releaseTime = time.Second
 
 // Predecessor is the gateway that this process takes over from.
 type Predecessor struct {
-	wire     wire
-	keeper   *Keeper // or nil
+	family   *Family
+	own      *elder
 	scripts  []*message
 	briefing *moving.Briefing
 
@@ -30,19 +29,23 @@ type Predecessor struct {
 
 	mu sync.Mutex
 	// followed has the sockets to it and to earlier gateways.
-	followed  map[*wire]*reader
+	followed  map[*elder]bool
 	following sync.WaitGroup
 	closed    bool
 }
 
-// reader is the reading of one socket. Its mutex is free only between two messages.
-type reader struct {
-	sync.Mutex
-	ended chan struct{}
+// elder is the predecessor, or a gateway before it.
+type elder struct {
+	relative
+	reading sync.Mutex // is free only between two messages
+}
+
+func (f *Family) elderAt(conn *net.UnixConn, surveys bool) *elder {
+	return &elder{relative: relative{family: f, wire: wire{UnixConn: conn}, surveys: surveys, gone: make(chan struct{})}}
 }
 
 // Dial asks the gateway at path for its ports. It returns nil if none runs. That gateway serves on until TakeOver.
-func Dial(path string, ports *Ports, keeper *Keeper) (*Predecessor, error) {
+func (f *Family) Dial(path string, ports *Ports) (*Predecessor, error) {
 	if err := checkOwn(path); err != nil {
 		return nil, err
 	}
@@ -52,25 +55,28 @@ func Dial(path string, ports *Ports, keeper *Keeper) (*Predecessor, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	p := &Predecessor{wire: wire{UnixConn: conn}, keeper: keeper, followed: map[*wire]*reader{}}
+	p := &Predecessor{family: f, own: f.elderAt(conn, false), followed: map[*elder]bool{}}
 	if err := p.greet(ports); err != nil {
 		_ = conn.Close()
 		return nil, fmt.Errorf("the running gateway does not hand over: %w", err)
 	}
+	f.predecessor = p
 	return p, nil
 }
 
 func (p *Predecessor) greet(ports *Ports) error {
-	_ = p.wire.SetDeadline(time.Now().Add(startTime))
-	if err := p.wire.say(&message{Hello: &hello{oldestVersion, latestVersion, os.Getpid()}}); err != nil {
+	_ = p.own.wire.SetDeadline(time.Now().Add(startTime))
+	if err := p.own.wire.say(&message{Hello: &hello{oldestVersion, latestVersion, os.Getpid()}}); err != nil {
 		return err
 	}
 	for p.briefing == nil {
-		switch m, socket, err := p.wire.receive(); {
+		switch m, socket, err := p.own.wire.receive(); {
 		case err != nil:
 			return err
 		case m.Refusal != "":
 			return errors.New(m.Refusal)
+		case m.Version != 0:
+			p.own.surveys = m.Surveys
 		case m.Port != nil:
 			ports.hold(m.Port.Role, m.Port.Addr, socket)
 		case m.Script != nil:
@@ -79,74 +85,69 @@ func (p *Predecessor) greet(ports *Ports) error {
 			p.briefing = m.Briefing
 		}
 	}
-	return p.wire.SetDeadline(time.Time{})
+	return p.own.wire.SetDeadline(time.Time{})
 }
 
-// Prepare gets g ready, and then tells the predecessor so. Plaintext says that g serves connections that have no TLS.
-func (p *Predecessor) Prepare(g *gateway.Gateway, plaintext bool) error {
+// Prepare gets the gateway ready, and then tells the predecessor so. Plaintext says that it serves connections that have no TLS.
+func (p *Predecessor) Prepare(plaintext bool) error {
 	for _, m := range p.scripts {
-		loadScript(g, m)
+		p.own.loadScript(m)
 	}
-	if err := g.Prepare(p.briefing); err != nil {
+	if err := p.family.Gateway.Prepare(p.briefing); err != nil {
 		return err
 	}
 	p.scripts, p.briefing = nil, nil
-	return p.wire.say(&message{Ready: &ready{Plaintext: plaintext, Tickets: true, Supervisor: p.keeper.supervisorName()}})
+	return p.own.wire.say(&message{Ready: &ready{Plaintext: plaintext, Tickets: true, Surveys: true, Supervisor: p.family.Keeper.supervisorName()}})
 }
 
-func loadScript(g *gateway.Gateway, m *message) {
-	g.Scripts().Restore(m.Owner, !m.Evaled, m.Script)
-}
-
-// TakeOver gives g the connections as they come, until Close. The channel yields nil once the ports are g's alone, or
-// else why the predecessor has kept them.
-func (p *Predecessor) TakeOver(g *gateway.Gateway) <-chan error {
+// TakeOver gives the gateway the connections as they come, until Close. It returns once the predecessor allows for new
+// connections here. The channel yields nil once the ports are this gateway's alone, or else why the predecessor has kept them.
+func (p *Predecessor) TakeOver() <-chan error {
 	outcome := make(chan error, 1)
 	var once sync.Once
 	decide := func(err error) { once.Do(func() { outcome <- err }) }
-	p.follow(g, &p.wire, decide)
+	p.follow(p.own, decide)
+	p.own.ask(false)
 	return outcome
 }
 
 // follow acts on a gateway's messages until its socket is closed.
-func (p *Predecessor) follow(g *gateway.Gateway, w *wire, decide func(error)) {
+func (p *Predecessor) follow(e *elder, decide func(error)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.closed {
-		_ = w.Close()
+		_ = e.wire.Close()
 	}
-	reading := &reader{ended: make(chan struct{})}
-	p.followed[w] = reading
+	p.followed[e] = true
+	leave := e.join()
 	p.following.Go(func() {
 		var err error
 		for err == nil {
-			system.AwaitInput(w.UnixConn)
-			reading.Lock()
-			err = p.hear(g, w, decide)
-			reading.Unlock()
+			system.AwaitInput(e.wire.UnixConn)
+			e.reading.Lock()
+			err = p.hear(e, decide)
+			e.reading.Unlock()
 		}
-		_ = w.Close()
+		_ = e.wire.Close()
 		decide(unlessEnded(err))
-		close(reading.ended)
+		leave()
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		delete(p.followed, w)
+		delete(p.followed, e)
 	})
 }
 
-func (p *Predecessor) hear(g *gateway.Gateway, w *wire, decide func(error)) error {
-	switch m, socket, err := w.receive(); {
+func (p *Predecessor) hear(e *elder, decide func(error)) error {
+	switch m, socket, err := e.wire.receive(); {
 	case err != nil:
 		return err
 	case m.Connection != nil:
-		p.take(g, w, m, socket)
+		e.take(m, socket)
 	case m.Elder:
 		conn, err := socket.UnixConn() // if it fails, that gateway drains its connections
 		if socket.Close(); err == nil {
-			p.follow(g, &wire{UnixConn: conn}, func(error) {})
+			p.follow(p.family.elderAt(conn, m.Surveys), func(error) {})
 		}
-	case m.Script != nil:
-		loadScript(g, m)
 	case m.Refusal != "":
 		decide(errors.New(m.Refusal))
 	case m.Retired:
@@ -158,6 +159,8 @@ func (p *Predecessor) hear(g *gateway.Gateway, w *wire, decide func(error)) erro
 			default:
 			}
 		}
+	default:
+		e.hear(m)
 	}
 	return nil
 }
@@ -170,17 +173,17 @@ func (p *Predecessor) PassOn(next *Successor) (done bool) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for w, reading := range p.followed {
-		if !reading.TryLock() {
+	for e := range p.followed {
+		if !e.reading.TryLock() {
 			continue
 		}
-		if socket, err := system.Duplicate(w.UnixConn); err == nil {
-			_ = next.wire.send(&message{Elder: true}, socket) // if it fails, that gateway drains its connections
+		if socket, err := system.Duplicate(e.wire.UnixConn); err == nil {
+			_ = next.wire.send(&message{Elder: true, Surveys: e.surveys}, socket) // if it fails, that gateway drains its connections
 			socket.Close()
 		}
-		_ = w.Close()
-		delete(p.followed, w)
-		reading.Unlock()
+		_ = e.wire.Close()
+		delete(p.followed, e)
+		e.reading.Unlock()
 	}
 	return len(p.followed) == 0
 }
@@ -194,12 +197,12 @@ func unlessEnded(err error) error {
 }
 
 // take leaves the connection alone unless it has claimed it, or else the predecessor is sure to hear that it is taken.
-func (p *Predecessor) take(g *gateway.Gateway, w *wire, m *message, socket system.Descriptor) {
-	kept := m.Kept != "" && m.Supervisor == p.keeper.supervisorName()
-	claimed := kept && p.keeper.claim(m.Kept, socket, m.Connection)
-	err := w.say(&message{Taken: true})
+func (e *elder) take(m *message, socket system.Descriptor) {
+	kept := m.Kept != "" && m.Supervisor == e.family.Keeper.supervisorName()
+	claimed := kept && e.family.Keeper.claim(m.Kept, socket, m.Connection)
+	err := e.wire.say(&message{Taken: true})
 	if claimed || !kept && err == nil {
-		adopt(g, m.Connection, socket)
+		adopt(e.family.Gateway, m.Connection, socket)
 	} else {
 		socket.Close()
 	}
@@ -209,18 +212,18 @@ func (p *Predecessor) take(g *gateway.Gateway, w *wire, m *message, socket syste
 func (p *Predecessor) Release(user, member string, batch uint64) (seat changes.Seat) {
 	stored, _ := p.releases.LoadOrStore(member, make(chan changes.Seat, 2)) // one may answer the gateway that passed it on
 	defer p.releases.Delete(member)
-	answers, asked, timeout := stored.(chan changes.Seat), map[*wire]bool{}, time.After(releaseTime)
+	answers, asked, timeout := stored.(chan changes.Seat), map[*relative]bool{}, time.After(releaseTime)
 	for seat == "" {
-		w, ended := p.nextToAsk(asked)
-		if w == nil {
+		e := p.nextToAsk(asked)
+		if e == nil {
 			return ""
 		}
-		if err := w.say(&message{Release: &release{user, member, batch}}); err != nil {
+		if err := e.wire.say(&message{Release: &release{user, member, batch}}); err != nil {
 			continue
 		}
 		select {
 		case seat = <-answers:
-		case <-ended: // perhaps just after it answered, since it ends with its last member
+		case <-e.gone: // perhaps just after it answered, since it ends with its last member
 			select {
 			case seat = <-answers:
 			default:
@@ -232,16 +235,20 @@ func (p *Predecessor) Release(user, member string, batch uint64) (seat changes.S
 	return seat
 }
 
-func (p *Predecessor) nextToAsk(asked map[*wire]bool) (w *wire, ended <-chan struct{}) {
+// nextToAsk returns nil once all have been. It accepts nil.
+func (p *Predecessor) nextToAsk(asked map[*relative]bool) *relative {
+	if p == nil {
+		return nil
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for w, reading := range p.followed {
-		if !asked[w] {
-			asked[w] = true
-			return w, reading.ended
+	for e := range p.followed {
+		if !asked[&e.relative] {
+			asked[&e.relative] = true
+			return &e.relative
 		}
 	}
-	return nil, nil
+	return nil
 }
 
 // Close returns once TakeOver has adopted its last connection. It accepts nil.
@@ -251,8 +258,8 @@ func (p *Predecessor) Close() {
 	}
 	p.mu.Lock()
 	p.closed = true
-	for w := range p.followed {
-		_ = w.Close()
+	for e := range p.followed {
+		_ = e.wire.Close()
 	}
 	p.mu.Unlock()
 	p.following.Wait()

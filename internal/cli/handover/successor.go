@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"example.com/baton/changes"
-	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/front/gateway/moving"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/system"
@@ -35,13 +34,10 @@ type Consumers interface {
 type Successor struct {
 	Pid int
 
-	wire      wire
-	gateway   *gateway.Gateway
-	keeper    *Keeper // or nil
+	relative
 	plaintext bool
 	claims    bool // at the same supervisor
 	tickets   bool
-	scripts   map[string]bool // that it has been sent, by hash and owner
 	patience  *time.Timer
 	lost      atomic.Bool // it has gone since this gateway retired
 
@@ -61,9 +57,9 @@ type parcel struct {
 }
 
 // Brief answers a process that has dialled the port for Successors, and returns once that is ready. Nothing has changed
-// for g's clients if it fails.
-func Brief(conn net.Conn, g *gateway.Gateway, ports *Ports, keeper *Keeper) (*Successor, error) {
-	s := &Successor{wire: wire{UnixConn: conn.(*net.UnixConn)}, gateway: g, keeper: keeper, scripts: map[string]bool{}}
+// for the clients if it fails.
+func (f *Family) Brief(conn net.Conn, ports *Ports) (*Successor, error) {
+	s := &Successor{relative: relative{family: f, wire: wire{UnixConn: conn.(*net.UnixConn)}, gone: make(chan struct{})}}
 	s.changed.L = &s.mu
 	// All that the successor has said by then can still be read, and whatever it says later fails. So the two agree.
 	s.patience = time.AfterFunc(startTime, func() { _ = s.wire.CloseRead() })
@@ -87,7 +83,7 @@ func (s *Successor) brief(ports *Ports) error {
 			oldestVersion, latestVersion, m.Hello.Oldest, m.Hello.Latest)
 		return errors.Join(err, s.wire.say(&message{Refusal: err.Error()}))
 	}
-	err = cmp.Or(s.wire.say(&message{Version: version}), ports.sendTo(&s.wire), s.sendScripts(), s.wire.say(&message{Briefing: s.gateway.Briefing()}))
+	err = cmp.Or(s.wire.say(&message{Version: version, Surveys: true}), ports.sendTo(&s.wire), s.sendScripts(), s.wire.say(&message{Briefing: s.family.Gateway.Briefing()}))
 	if err != nil {
 		return err
 	}
@@ -95,30 +91,18 @@ func (s *Successor) brief(ports *Ports) error {
 		return cmp.Or(unlessEnded(err), errors.New("it did not get ready"))
 	}
 	s.plaintext, s.tickets = m.Ready.Plaintext, m.Ready.Tickets
-	s.claims = m.Ready.Supervisor != "" && m.Ready.Supervisor == s.keeper.supervisorName()
-	return nil
-}
-
-func (s *Successor) sendScripts() error {
-	for script := range s.gateway.Scripts().All() {
-		key := fmt.Sprint(script.SHA1, script.Lasting, script.Owner)
-		if s.scripts[key] {
-			continue
-		}
-		s.scripts[key] = true
-		if err := s.wire.say(&message{Script: script.Source, Owner: script.Owner, Evaled: !script.Lasting}); err != nil {
-			return err
-		}
-	}
+	s.surveys = m.Ready.Surveys
+	s.claims = m.Ready.Supervisor != "" && m.Ready.Supervisor == s.family.Keeper.supervisorName()
 	return nil
 }
 
 // HandOver invites every connection, and retires. If it fails, the gateway has those that were not taken, and must
 // serve its ports again.
 func (s *Successor) HandOver(consumers Consumers) error {
+	s.family.successor.Store(s)
 	go s.send()
-	go s.listen(consumers)
-	s.gateway.SetSuccessor(s)
+	go s.listen(consumers, s.join())
+	s.family.Gateway.SetSuccessor(s)
 	s.Invite()
 	_ = s.awaitTransit(0)
 	s.mu.Lock()
@@ -132,7 +116,7 @@ func (s *Successor) HandOver(consumers Consumers) error {
 // Invite asks each connection that is left to move, a few at a time.
 func (s *Successor) Invite() {
 	hadFailed := s.awaitTransit(maxInTransit) != nil
-	for i := range s.gateway.Invitations() {
+	for i := range s.family.Gateway.Invitations() {
 		if i%stepInvitations != 0 {
 			continue
 		}
@@ -153,11 +137,20 @@ func (s *Successor) awaitTransit(most int) error {
 	return s.failure
 }
 
+// awaitTaken returns once the connections that are in transit have arrived, or come back.
+func (s *Successor) awaitTaken() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for all := s.taken + len(s.transit); s.taken < all && s.failure == nil; {
+		s.changed.Wait()
+	}
+}
+
 // Done reports that the gateway has no connection left and will get none back, and counts those that were taken.
 func (s *Successor) Done() (taken int, done bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.taken, len(s.transit) == 0 && s.gateway.Vacant()
+	return s.taken, len(s.transit) == 0 && s.family.Gateway.Vacant()
 }
 
 // Takes implements moving.Successor.
@@ -172,9 +165,9 @@ func (s *Successor) ShowsTickets() bool { return s.tickets }
 func (s *Successor) Take(socket host.Socket, m *moving.Moved) {
 	p := parcel{socket: system.Detach(socket), moved: m}
 	if s.claims && m.Trail.Whole() {
-		p.kept = s.keeper.nameOf(m.Trail)
+		p.kept = s.family.Keeper.nameOf(m.Trail)
 	} else if m.Trail != nil {
-		s.keeper.Drop(m.Trail)
+		s.family.Keeper.Drop(m.Trail)
 		m.Trail = nil
 	}
 	s.mu.Lock()
@@ -198,9 +191,9 @@ func (s *Successor) send() {
 			return
 		}
 		if p.kept != "" {
-			s.keeper.flush() // or the claim could come before the name
+			s.family.Keeper.flush() // or the claim could come before the name
 		}
-		err := cmp.Or(s.sendScripts(), s.wire.send(&message{Connection: p.moved, Kept: p.kept, Supervisor: s.keeper.supervisorName()}, p.socket))
+		err := cmp.Or(s.sendScripts(), s.wire.send(&message{Connection: p.moved, Kept: p.kept, Supervisor: s.family.Keeper.supervisorName()}, p.socket))
 		if p.socket.Close(); err != nil {
 			_ = s.wire.CloseRead()
 		}
@@ -225,7 +218,8 @@ func (s *Successor) nextToSend() (_ parcel, ok bool) {
 	return parcel{}, false
 }
 
-func (s *Successor) listen(consumers Consumers) {
+func (s *Successor) listen(consumers Consumers, leave func()) {
+	defer leave()
 	for {
 		switch m, _, err := s.wire.receive(); {
 		case err != nil:
@@ -237,6 +231,8 @@ func (s *Successor) listen(consumers Consumers) {
 			go consumers.Release(m.Release.User, m.Release.Member, m.Release.Batch, func(seat changes.Seat) {
 				_ = s.wire.say(&message{Vacated: &vacated{m.Release.Member, seat}})
 			})
+		default:
+			s.hear(m)
 		}
 	}
 }
@@ -255,7 +251,7 @@ func (s *Successor) noteTaken() {
 
 func (s *Successor) dropTrail(p parcel) {
 	if p.kept != "" {
-		s.keeper.Drop(p.moved.Trail)
+		s.family.Keeper.Drop(p.moved.Trail)
 	}
 }
 
@@ -267,13 +263,13 @@ func (s *Successor) takeBack(why error) {
 	if s.retired {
 		s.lost.Store(true)
 	} else if s.failure == nil {
-		s.gateway.SetSuccessor(nil)
+		s.family.Gateway.SetSuccessor(nil)
 	}
 	for _, p := range s.transit {
 		back := *p.moved // which send may still be reading
 		back.Trail = nil
-		if p.kept == "" || s.keeper.claim(p.kept, p.socket, &back) {
-			adopt(s.gateway, &back, p.socket)
+		if p.kept == "" || s.family.Keeper.claim(p.kept, p.socket, &back) {
+			adopt(s.family.Gateway, &back, p.socket)
 		} else {
 			p.socket.Close()
 		}

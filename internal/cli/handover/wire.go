@@ -30,6 +30,7 @@ import (
 
 	"example.com/baton/changes"
 	"example.com/baton/internal/front/gateway/moving"
+	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/front/script"
 	"example.com/baton/internal/platform/system"
 )
@@ -64,6 +65,10 @@ type message struct {
 	Retired    bool          `cbor:",omitempty"`
 	Elder      bool          `cbor:",omitempty"` // the socket is to an earlier gateway, which still has connections
 
+	Surveys  bool      `cbor:",omitempty" json:",omitempty"` // beside a Version or an Elder: that gateway answers a Survey
+	Survey   *survey   `cbor:",omitempty" json:",omitempty"`
+	Surveyed *surveyed `cbor:",omitempty" json:",omitempty"` // behind any scripts and connections that it has brought
+
 	Release  *release `cbor:",omitempty"`
 	Vacated  *vacated `cbor:",omitempty"`
 	Released string   `cbor:",omitempty"` // what a store need keep no longer
@@ -72,6 +77,17 @@ type message struct {
 	Supervisor string   `cbor:",omitempty" json:",omitempty"`
 	Claim      *claim   `cbor:",omitempty" json:",omitempty"` // beside the Port that is to be kept instead, if any
 	Claimed    *claimed `cbor:",omitempty" json:",omitempty"`
+}
+
+// survey is the arguments of Family.Survey, and surveyed its answer.
+type survey struct {
+	Serial  uint64
+	Scripts bool
+}
+
+type surveyed struct {
+	Serial  uint64
+	Pending []pubsub.Pending
 }
 
 type claim struct {
@@ -94,6 +110,7 @@ type port struct {
 type ready struct {
 	Plaintext  bool   // it takes connections that have no TLS
 	Tickets    bool   `json:",omitempty"` // see moving.Successor
+	Surveys    bool   `json:",omitempty"` // it answers them
 	Supervisor string `json:",omitempty"` // at which it claims connections
 }
 

@@ -27,7 +27,7 @@ type reception struct {
 
 func (p *gatewayProcess) openPorts() (err error) {
 	if p.Handover != "" && !p.held.Has(handover.Successors) {
-		if p.predecessor, err = handover.Dial(p.Handover, &p.held, p.keeper); err != nil {
+		if p.predecessor, err = p.family.Dial(p.Handover, &p.held); err != nil {
 			return fmt.Errorf("--handover: %w", err)
 		}
 	}
@@ -86,7 +86,7 @@ func (p *gatewayProcess) awaitSuccessor() (err error) {
 			}
 			var next *handover.Successor
 			if err == nil {
-				next, err = handover.Brief(conn, p.gateway, &p.held, p.keeper)
+				next, err = p.family.Brief(conn, &p.held)
 			}
 			if err == nil {
 				r.briefed <- next
@@ -151,7 +151,7 @@ func (p *gatewayProcess) stop(cause error, asked bool) {
 	}
 	p.gateway.WindDown()
 	if asked {
-		p.keeper.DropPorts()
+		p.family.Keeper.DropPorts()
 	}
 	p.held.Close()
 	p.gateway.Drain()

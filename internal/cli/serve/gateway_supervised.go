@@ -37,8 +37,8 @@ func (p *gatewayProcess) joinSupervisor(config *gateway.Config) (err error) {
 	if err != nil || runtime.GOOS != "linux" && !p.HideCrashes {
 		return err
 	}
-	p.keeper, err = handover.NewKeeper(p.supervisor, config.MaxConnections, &p.held)
-	config.Keeper, config.KeepsAll = p.keeper, p.HideCrashes
+	p.family.Keeper, err = handover.NewKeeper(p.supervisor, config.MaxConnections, &p.held)
+	config.Keeper, config.KeepsAll = p.family.Keeper, p.HideCrashes
 	return err
 }
 
@@ -49,8 +49,8 @@ func (p *gatewayProcess) whileSupervised(ctx context.Context) context.Context {
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
-		if p.keeper != nil {
-			<-p.keeper.Stopping
+		if p.family.Keeper != nil {
+			<-p.family.Keeper.Stopping
 		} else {
 			_, _ = io.Copy(io.Discard, p.supervisor)
 		}
@@ -60,26 +60,26 @@ func (p *gatewayProcess) whileSupervised(ctx context.Context) context.Context {
 }
 
 func (p *gatewayProcess) leaveSupervisor(next *handover.Successor) {
-	if said := p.keeper.Retire(next); !said && p.supervisor != nil {
+	if said := p.family.Keeper.Retire(next); !said && p.supervisor != nil {
 		_ = p.supervisor.CloseWrite()
 	}
 }
 
 // salvageLeftOver sees to what other gateways had left when this one started, unless it has done so.
 func (p *gatewayProcess) salvageLeftOver() {
-	if p.keeper != nil {
-		p.salvage(p.keeper.Left)
-		p.keeper.Left = nil
+	if p.family.Keeper != nil {
+		p.salvage(p.family.Keeper.Left)
+		p.family.Keeper.Left = nil
 	}
 }
 
 // salvageOffers sees to that, and to whatever they leave later. A successor calls it only once it is sure to stay.
 func (p *gatewayProcess) salvageOffers() {
-	if p.keeper == nil {
+	if p.family.Keeper == nil {
 		return
 	}
 	p.salvageLeftOver()
-	for left := range p.keeper.Offers {
+	for left := range p.family.Keeper.Offers {
 		go p.salvage(left)
 	}
 }
@@ -87,7 +87,7 @@ func (p *gatewayProcess) salvageOffers() {
 func (p *gatewayProcess) salvage(left handover.Leavings) {
 	ctx, cancel := context.WithTimeout(context.Background(), p.Timeout/2)
 	defer cancel()
-	switch count, err := p.keeper.Salvage(ctx, p.gateway, left, handover.Nodes{Addrs: p.Nodes, TLS: p.trusted.Load()}); {
+	switch count, err := p.family.Keeper.Salvage(ctx, p.gateway, left, handover.Nodes{Addrs: p.Nodes, TLS: p.trusted.Load()}); {
 	case err != nil:
 		p.log.Error("cannot keep the connections of the gateway that crashed", "error", err)
 	case count != handover.Salvaged{}:

@@ -66,23 +66,6 @@ func countInAnOverload(w *world, moment time.Duration) string {
 	return publisher.send("PUBLISH a 42").next().String()
 }
 
-// journal/bugs/read-passed-a-subscription.md
-func TestKnownIssueAReadPassesASubscriptionAtAHandover(t *testing.T) {
-	w := newWorld(t, gateway.Config{})
-	machine, home := w.NewMachine("next"), w.active("result")
-	next := must(gateway.Start(machine.Boot(), w.config, nil, nil))
-	sub := w.dial().says("SUBSCRIBE other", "*[…")
-	w.pass(100 * ms)
-	sub.goesOnAt(next, machine, w.giveAway())
-	caller := w.dial().says("DEL result", ":0") // which has yet to move
-	w.Slow(machine, home, 100*ms, 0)
-	sub.send("SUBSCRIBE result")
-	w.pass(ms)
-	count := caller.says("GET result", "_").send("PUBLISH result 42").next()
-	sub.expect(`*[$"subscribe"…`)
-	known.Issue(t, count.String() == ":0", "PUBLISH gave %s", count)
-}
-
 // journal/bugs/message-waited-for-a-script.md
 func TestKnownIssueMailWaitsBehindADirectMessageThatWaitsForAScript(t *testing.T) {
 	w := newWorld(t, gateway.Config{})

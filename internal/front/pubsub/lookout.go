@@ -71,7 +71,7 @@ func (u *Unconfirmed) lookPast(l *Lookout, cl *command.Client, args [][]byte, en
 	spec, _ := command.Lookup(args)
 	if spec != nil && (spec.Name == "subscribe" || spec.Name == "ssubscribe") {
 		for _, name := range args[1:] {
-			entry := &listing{userName: userName{cl.Labels().User, string(name)}, owner: l, end: end}
+			entry := &listing{userName: userName{cl.Labels().User, string(name)}, owner: l, client: cl.ID, end: end}
 			u.add(entry)
 			l.listed = append(l.listed, entry)
 		}

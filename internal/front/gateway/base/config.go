@@ -66,6 +66,8 @@ type Config struct {
 	Keeper moving.Keeper
 	// KeepsAll has it keep every connection, and not only those that pop.
 	KeepsAll bool
+	// Relatives is asked while the gateway has any (client/relatives.go).
+	Relatives moving.Relatives
 
 	Workers, MaxConnections int
 	// Timeout is how long a command waits for its partition.

@@ -68,6 +68,7 @@ type client struct {
 	upload    upload
 
 	move     move
+	surveyed surveyed
 	trailing trailing
 	ending
 }

@@ -36,6 +36,7 @@ type Hall struct {
 	blocked  atomic.Int64 // clients in a blocking pop
 
 	unconfirmed pubsub.Unconfirmed
+	relatives   atomic.Int32 // how many Config.Relatives there are
 
 	plainPort, clusterPort *port
 	successor              atomic.Pointer[moving.Successor]

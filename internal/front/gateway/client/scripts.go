@@ -19,7 +19,7 @@ func (c *client) compiles(st *step) (waits bool) {
 	w := c.worker
 	source := st.spec.Source(st.args)
 	if source == nil {
-		return false
+		return w.Hall.relatives.Load() > 0 && c.awaitsRelativesScripts(st)
 	}
 	scripts := c.state.Scripts(w.Hall.Scripts)
 	if st.spec.Scope != command.Script {

@@ -18,6 +18,9 @@ func (c *client) awaitsSubscriptions(st *step) bool {
 	if w.InNode || st.badKeys != "" && st.badKeys != command.ErrTextCrossSlot { // a node forwards no subscription
 		return false
 	}
+	if w.Hall.relatives.Load() > 0 && c.awaitsRelativesSubscriptions(st) {
+		return true
+	}
 	return c.awaitsPoll(len(st.text)) || w.Hall.unconfirmed.HoldsUp(c.lookout(), &c.behind, c.state, st.spec, st.args) && c.waitsInTime()
 }
 
@@ -55,9 +58,14 @@ func (w *Worker) afterInput(done func()) {
 		}
 		return
 	}
-	w.Hall.Doors.AfterArrivals(w.Host, w.Config.Timeout, func() {
-		for _, other := range w.Hall.Workers {
-			other.Do(func() { other.AfterInput(done) }) // behind the new sockets
+	w.Hall.afterArrivals(done)
+}
+
+// afterArrivals is afterInput for when some connections may have no worker yet.
+func (g *Hall) afterArrivals(done func()) {
+	g.Doors.AfterArrivals(g.Host, g.Config.Timeout, func() {
+		for _, w := range g.Workers {
+			w.Do(func() { w.AfterInput(done) }) // behind the new sockets
 		}
 	})
 }

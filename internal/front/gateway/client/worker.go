@@ -28,6 +28,7 @@ type Worker struct {
 	touchedClients []*client
 	heard          []heard
 	pollster       pubsub.Pollster
+	surveyor       surveyor
 
 	lent     lentOutbox
 	tally    command.Tally
