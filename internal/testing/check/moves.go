@@ -16,6 +16,8 @@ type moves struct {
 	lanes  [][]*operation
 	facts  []facts // by operation's number
 	needs  needs
+	counts counts
+	temper temper
 	bits   map[string]keySet
 	toCome map[int][]keySet // see writtenLater
 }
@@ -31,10 +33,11 @@ type facts struct {
 }
 
 type move struct {
-	op    *operation
-	state groupState
-	cost  int
-	debt  int // see debt
+	op     *operation
+	state  groupState
+	cost   int
+	debt   int // see wrongKeyDebt
+	spoils int // how many of the other moves
 }
 
 func newMoves(guide []step, s *search[groupState, *operation]) *moves {
@@ -57,6 +60,7 @@ func newMoves(guide []step, s *search[groupState, *operation]) *moves {
 		m.lanes[op.lane], m.facts[op.number] = append(m.lanes[op.lane], op), f
 		m.needs.add(op)
 	}
+	m.counts = newCounts(m.lanes)
 	for _, lane := range m.lanes {
 		for i := len(lane) - 2; i >= 0; i-- {
 			f := &m.facts[lane[i].number]
@@ -200,5 +204,7 @@ func (s groupState) unchangedIn(after groupState) bool {
 // steps returns the states that op leads to, but for those that are seen to lead nowhere. It is never nil.
 func (m *moves) steps(s groupState, op *operation) []groupState {
 	states := append([]groupState{}, m.search.step(s, op)...)
-	return slices.DeleteFunc(states, func(after groupState) bool { return m.needs.early(op, after) || m.needs.lost(s, after) })
+	return slices.DeleteFunc(states, func(after groupState) bool {
+		return m.needs.early(op, after) || m.needs.lost(s, after) || m.counts.passed(op, after)
+	})
 }

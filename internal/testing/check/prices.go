@@ -10,11 +10,20 @@ import (
 const (
 	otherCost    = 1 // any but the likeliest
 	unlikelyCost = 4 // one that does not bear on the call that is due
-	// An order seldom needs a write in doubt that nobody saw, unless it is on a key that nothing else can put right.
-	mendingCost, doubtCost = 1, 5
 	// wrongKeyDebt is more than it costs to put a key right, so that a trail which has done so comes first.
 	wrongKeyDebt = 6
 )
+
+// temper holds the costs of a write in doubt that nobody saw. An order seldom needs one, unless it mends a key that nothing else
+// can put right. If they are cheap, a wrong order can limp on for long. If they are dear, one that is needed is found late.
+type temper struct {
+	mending, other int
+	// If careful, a scout puts off a call that would keep others from fitting, even if it was answered first.
+	careful bool
+}
+
+// Few histories are hard for scouts of all of these.
+var tempers = []temper{{4, 12, true}, {60, 60, true}, {1, 3, false}}
 
 // priced sorts the moves from a state, with the likeliest first. Some calls do not fit yet, and unfit holds their keys.
 func (m *moves) priced(s groupState, next []move, unfit keySet) []move {
@@ -27,21 +36,38 @@ func (m *moves) priced(s groupState, next []move, unfit keySet) []move {
 	for i := range next {
 		c := &next[i]
 		c.debt = wrongKeyDebt * bits.OnesCount64(uint64(m.wrongKeys(c.state)))
+		if m.temper.careful {
+			c.spoils = m.spoiled(*c, next)
+		}
 		switch {
 		case !c.op.optional():
 		case m.facts[c.op.number].writes&unfit != 0 || !m.guide[s.next].gap:
-			c.cost = mendingCost
+			c.cost = m.temper.mending
 		default:
-			c.cost = doubtCost
+			c.cost = m.temper.other
 		}
 	}
 	slices.SortStableFunc(next, func(a, b move) int {
-		return cmp.Or(cmp.Compare(a.cost+a.debt, b.cost+b.debt), cmp.Compare(b.state.next, a.state.next), cmp.Compare(a.op.got, b.op.got))
+		return cmp.Or(cmp.Compare(a.cost+a.debt, b.cost+b.debt), cmp.Compare(b.state.next, a.state.next),
+			cmp.Compare(a.spoils, b.spoils), cmp.Compare(a.op.got, b.op.got))
 	})
 	for i := 1; i < len(next); i++ {
 		next[i].cost += otherCost
 	}
 	return next
+}
+
+// spoiled counts the answered calls that fit before a move, and not after it.
+func (m *moves) spoiled(by move, next []move) (count int) {
+	for _, other := range next {
+		if op := other.op; op != by.op && !op.inDoubt && m.facts[op.number].reads&m.facts[by.op.number].writes != 0 {
+			after := machine{keys: by.state.keys, sent: op.sent}
+			if !equalReplies(after.call(op.Commands), op.reply) {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 // wrongKeys returns those that differ from the snapshot which ends the gap, and that only a write in doubt can still change.

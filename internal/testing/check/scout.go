@@ -16,8 +16,7 @@ import (
 // order of those fifty before it comes back. The scout instead keeps the untried choices of every depth, and counts how far
 // each strays from the likeliest order (prices.go). A sweep goes on from the least stray of each depth in turn.
 type scout struct {
-	*moves
-	search *search[groupState, *operation]
+	moves
 	open   []trails // by depth
 	seen   map[uint64][]*groupState
 	seed   maphash.Seed
@@ -40,11 +39,16 @@ type trail struct {
 // shortestSweep is how far behind the deepest trail every other sweep begins. Half as many begin twice as far behind, and so on.
 const shortestSweep = 16
 
-func (m groupModel) scout(calls []*call) *scout {
-	s := &scout{search: m.search(calls), seen: map[uint64][]*groupState{}, seed: maphash.MakeSeed()}
-	s.moves = newMoves(m.guide, s.search)
-	s.push(0, &trail{state: s.search.start})
-	return s
+// scouts returns one of each temper.
+func (m groupModel) scouts(calls []*call) (scouts []*scout) {
+	shared := newMoves(m.guide, m.search(calls))
+	for _, t := range tempers {
+		s := &scout{moves: *shared, seen: map[uint64][]*groupState{}, seed: maphash.MakeSeed()}
+		s.temper = t
+		s.push(0, &trail{state: s.search.start})
+		scouts = append(scouts, s)
+	}
+	return scouts
 }
 
 // anyFinds lets scouts take turns, and reports whether one has found a valid order in time. They can go on later.
