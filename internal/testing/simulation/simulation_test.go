@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 )
 
@@ -28,66 +29,109 @@ func runSeeds(t *testing.T, family Family, first, count uint64) []Result {
 	return results
 }
 
-// TestSample runs a fixed sample, and goes on to later seeds until it has reached each mechanism.
+// sample runs a family's first seeds, and goes on to later ones until it has reached each mechanism.
 // Any change to the order of events moves the rare ones to other seeds. Every seed must pass.
-func TestSample(t *testing.T) {
+// Each family has a test of its own, since scripts/test runs tests side by side.
+func sample(t *testing.T, family Family, seeds uint64, wanted ...string) {
 	const rounds = 6
-	for _, sample := range []struct {
-		family Family
-		seeds  uint64
-		wanted []string
-	}{
-		{Cluster, 48, []string{
-			"epochs: failover", "epochs: recovery", "epochs: handover", "epochs: grow", "epochs: shrink", "checkpoints", "snapshots", "trims", "refills",
-			"streams ended", "streams rolled back", "streams from a snapshot", "calls in doubt", "bad disks made good", "damage found", "copies compared", "sieges",
-		}},
-		{Databases, 16, []string{"databases used", "epochs: failover", "epochs: handover", "epochs: recovery", "refills", "sweeps through a gateway"}},
-		{Gateway, 24, []string{
-			"fault: gateway killed", "fault: gateway paused", "fault: gateway cut off", "refills", "epochs: handover", "epochs: recovery",
-			"calls through a gateway in a calm", "sweeps through a gateway",
-		}},
-		{Pipelines, 12, []string{"fault: stranded with a gateway", "fault: blackout", "epochs: failover", "epochs: recovery", "calls that a gateway left in doubt"}},
-		{Transactions, 16, []string{"transactions across slots", "fault: gateway killed", "fault: gateway paused", "epochs: failover", "epochs: handover", "refills"}},
-		{Queues, 8, []string{"transactions across slots", "epochs: failover", "epochs: handover", "refills", "streams from a snapshot"}},
-		{Sweeps, 16, []string{"transactions across slots", "sweeps through a gateway", "flushes", "epochs: failover", "epochs: handover"}},
-		{Messages, 12, []string{"messages heard", "fault: gateway cut off", "epochs: handover", "epochs: recovery"}},
-		{Leases, 12, []string{"fault: isolation", "fault: pause", "epochs: failover", "calls refused"}},
-		{Refills, 24, []string{"fault: stalled disk", "fault: slow disk", "fault: slow epoch", "refills from memory"}},
-		{Recovery, 32, []string{
-			"lines of maps", "operation: forced vote", "epochs: forced-recovery", "fault: old disk", "fault: empty disk", "fault: Raft file lost", "returns of missing nodes",
-			"fault: a set is cut off", "orphans found",
-		}},
-		{Floors, 8, []string{"fault: two old disks", "old disks held back", "epochs: recovery"}},
-		{Votes, 100, []string{"elections", "votes regained", "changes of voters", "bad disks made good"}},
-		{Membership, 200, []string{"changes of voters", "fault: cut off at a change of voters", "bad disks made good"}},
-	} {
-		t.Run(string(sample.family), func(t *testing.T) {
-			missing := sample.wanted
-			for round := uint64(0); round < rounds && len(missing) > 0; round++ {
-				for _, result := range runSeeds(t, sample.family, round*sample.seeds, sample.seeds) {
-					missing = slices.DeleteFunc(missing, func(what string) bool { return result.Counts[what] > 0 })
-				}
-			}
-			if len(missing) > 0 {
-				t.Errorf("the sample had none of %q", missing)
-			}
-		})
+	for round := uint64(0); round < rounds && len(wanted) > 0; round++ {
+		for _, result := range runSeeds(t, family, round*seeds, seeds) {
+			wanted = slices.DeleteFunc(wanted, func(what string) bool { return result.Counts[what] > 0 })
+		}
+	}
+	if len(wanted) > 0 {
+		t.Errorf("the sample had none of %q", wanted)
 	}
 }
 
-func TestASeedReplaysExactly(t *testing.T) {
-	for _, family := range []Family{Cluster, Gateway, Pipelines, Transactions, Messages, Votes, Membership} {
-		hashes := map[uint64]bool{}
+func TestSampleOfCluster(t *testing.T) {
+	sample(t, Cluster, 48,
+		"epochs: failover", "epochs: recovery", "epochs: handover", "epochs: grow", "epochs: shrink", "checkpoints", "snapshots", "trims", "refills",
+		"streams ended", "streams rolled back", "streams from a snapshot", "calls in doubt", "bad disks made good", "damage found", "copies compared", "sieges",
+	)
+}
+
+func TestSampleOfDatabases(t *testing.T) {
+	sample(t, Databases, 16, "databases used", "epochs: failover", "epochs: handover", "epochs: recovery", "refills", "sweeps through a gateway")
+}
+
+func TestSampleOfGateway(t *testing.T) {
+	sample(t, Gateway, 24,
+		"fault: gateway killed", "fault: gateway paused", "fault: gateway cut off", "refills", "epochs: handover", "epochs: recovery",
+		"calls through a gateway in a calm", "sweeps through a gateway",
+	)
+}
+
+func TestSampleOfPipelines(t *testing.T) {
+	sample(t, Pipelines, 12, "fault: stranded with a gateway", "fault: blackout", "epochs: failover", "epochs: recovery", "calls that a gateway left in doubt")
+}
+
+func TestSampleOfTransactions(t *testing.T) {
+	sample(t, Transactions, 16, "transactions across slots", "fault: gateway killed", "fault: gateway paused", "epochs: failover", "epochs: handover", "refills")
+}
+
+func TestSampleOfQueues(t *testing.T) {
+	sample(t, Queues, 8, "transactions across slots", "epochs: failover", "epochs: handover", "refills", "streams from a snapshot")
+}
+
+func TestSampleOfSweeps(t *testing.T) {
+	sample(t, Sweeps, 16, "transactions across slots", "sweeps through a gateway", "flushes", "epochs: failover", "epochs: handover")
+}
+
+func TestSampleOfMessages(t *testing.T) {
+	sample(t, Messages, 12, "messages heard", "fault: gateway cut off", "epochs: handover", "epochs: recovery")
+}
+
+func TestSampleOfLeases(t *testing.T) {
+	sample(t, Leases, 12, "fault: isolation", "fault: pause", "epochs: failover", "calls refused")
+}
+
+func TestSampleOfRefills(t *testing.T) {
+	sample(t, Refills, 24, "fault: stalled disk", "fault: slow disk", "fault: slow epoch", "refills from memory")
+}
+
+func TestSampleOfRecovery(t *testing.T) {
+	sample(t, Recovery, 32,
+		"lines of maps", "operation: forced vote", "epochs: forced-recovery", "fault: old disk", "fault: empty disk", "fault: Raft file lost", "returns of missing nodes",
+		"fault: a set is cut off", "orphans found",
+	)
+}
+
+func TestSampleOfFloors(t *testing.T) {
+	sample(t, Floors, 8, "fault: two old disks", "old disks held back", "epochs: recovery")
+}
+
+func TestSampleOfVotes(t *testing.T) {
+	sample(t, Votes, 100, "elections", "votes regained", "changes of voters", "bad disks made good")
+}
+
+func TestSampleOfMembership(t *testing.T) {
+	sample(t, Membership, 200, "changes of voters", "fault: cut off at a change of voters", "bad disks made good")
+}
+
+func replayExactly(t *testing.T, families ...Family) {
+	for _, family := range families {
+		var hashes sync.Map
 		for seed := range uint64(5) {
-			var trace bytes.Buffer
-			first, second := Run(family, seed, nil), Run(family, seed, &trace)
-			if first.Hash != second.Hash {
-				t.Errorf("%s seed %d ran differently the second time", family, seed)
-			}
-			if hashes[first.Hash] || !strings.Contains(trace.String(), "*** heal") {
-				t.Errorf("%s seed %d ran like another, or was not traced", family, seed)
-			}
-			hashes[first.Hash] = true
+			t.Run(fmt.Sprint(family, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				var trace bytes.Buffer
+				first, second := Run(family, seed, nil), Run(family, seed, &trace)
+				if first.Hash != second.Hash {
+					t.Error("it ran differently the second time")
+				}
+				if _, known := hashes.LoadOrStore(first.Hash, true); known || !strings.Contains(trace.String(), "*** heal") {
+					t.Error("it ran like another seed, or was not traced")
+				}
+			})
 		}
 	}
 }
+
+func TestASeedReplaysExactly(t *testing.T) { replayExactly(t, Cluster, Votes, Membership) }
+
+func TestASeedReplaysExactlyWithGateways(t *testing.T) {
+	replayExactly(t, Gateway, Pipelines, Messages)
+}
+
+func TestASeedReplaysExactlyWithTransactions(t *testing.T) { replayExactly(t, Transactions) }
