@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/storage/store"
 	"example.com/baton/internal/testing/known"
 )
@@ -118,6 +119,21 @@ func TestABundleRunsOnceAndInOrderThroughAFault(t *testing.T) {
 			w.c.expect(replies[2000:]...)
 		})
 	}
+}
+
+// The bundle's home could borrow the key before the slow link has brought it the earlier write.
+func TestAMemberOfABundlePassesNoEarlierCommand(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	far := w.keyApartFrom("b")
+	c := w.dial().says("MSET b 0 "+far+" 0", "+OK")
+	w.ShortIO = 0
+	near := "0"
+	for i := 1; w.active(near) != w.active("b") || resp.Slot([]byte(near)) == resp.Slot([]byte("b")); i++ {
+		near = fmt.Sprint(i)
+	}
+	w.Slow(w.front, w.active(far), 30*ms, 0)
+	c.send("SET "+far+" 1", "MSET b 1 "+near+" 1", "MSET b 2 "+far+" 2").expect("+OK", "+OK", "+OK")
+	c.says("GET "+far, `$"2"`)
 }
 
 func TestOnlyTheWritesOfABundleAreInDoubt(t *testing.T) {

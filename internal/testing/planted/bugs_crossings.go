@@ -13,7 +13,7 @@ var _ = area([]bug{
 	},
 	{
 		name: "command-passes-a-crossing-in-doubt", test: "front/gateway.TestACrossingInDoubtDoesNotLandAfterLaterCommands",
-		family: "transactions", symptom: "P8 doubt",
+		family: "transactions", symptom: "P8 doubt", odds: rare,
 		edits: []edit{{"front/gateway/queue/crossing.go", "x.Request, x.InDoubt = nil, r.Writes()", "x.Request = nil"}},
 	},
 	{
@@ -40,7 +40,8 @@ var _ = area([]bug{
 		edits: []edit{{"front/gateway/client/bundle.go", "b.crossing.Merge(&s)", ""}},
 	},
 	{
-		name: "bundle-member-passes-a-command", family: "transactions", symptom: "P6 pipeline|P6 linearizable",
+		name: "bundle-member-passes-a-command", test: "front/gateway.TestAMemberOfABundlePassesNoEarlierCommand",
+		family: "transactions", symptom: "P6 pipeline|P6 linearizable", odds: rare,
 		edits: []edit{{"front/gateway/client/crossing.go", "crosses := st.joins || c.crosses(st)", "crosses := !st.joins && c.crosses(st)"}},
 	},
 	{
