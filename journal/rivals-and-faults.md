@@ -44,4 +44,5 @@ Ages only change who waits. The second cure, in a scripted load at level 4 with 
 It must be `UNAVAILABLE`, come at the timeout, and have met both a fault and a served rival that writes one of its keys, or reads one that it writes. No half second of its wait may lack both. At level 5 only rivals count that are no younger.
 At level 4 any do, so starvation there can pass if a fault overlaps it. A second reader found that the first draft excused starvation at both levels, took two readers for rivals, and excused a busy connection for ever.
 
-The simulator's summary counts the uses.
+The simulator's summary counts the uses. At 60a3f141 there was none in 630 fresh seeds, with 822 faults and 370,000 calls in their calms. One of those seeds showed a fourth cause: [clocks that are seconds apart](bugs/clock-ahead-cost-transactions-their-turn.md).
+In the scratch build, before the second cure, it excused 3 seeds of the 4 that had failed at level 4, and the fourth had been reshuffled.

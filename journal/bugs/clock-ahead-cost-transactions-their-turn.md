@@ -10,6 +10,9 @@
 
 **Test.** `TestATransactionGetsItsTurnThoughItsHomesClockIsAhead`. Without the fix, three clients began 65 transactions while one waited.
 
+**Again.** `transactions` seed 30004, at 60a3f141, paused two nodes with their clocks stopped. Long afterwards their ages were still 1.6 s behind, lead included, and the others' transactions were refused with no fault at all.
+The lead may now be a minute (`TestATransactionGetsItsTurnThoughItsHomesClockIsSecondsAhead`). A node that lends nothing hears no ages, so it can still pass the others.
+
 **Cost.** A reading of the clock for each petition and stake.
 
 **What is left.** The seed passes now, but it draws another fault in place of the split, so that shows nothing. Its second failure was a write that had waited 0.18 s, nearly all in a fair line.

@@ -14,8 +14,9 @@ import (
 const (
 	// An age is a time in microseconds, followed by these bits to break ties.
 	ageRandomBits = 8
-	// mostAgeLead is how far ages may be ahead of the node's clock.
-	mostAgeLead = time.Second
+	// mostAgeLead is how far ages may be ahead of the node's clock. One that was paused with its clock stopped is behind by
+	// that pause, and is corrected only slowly.
+	mostAgeLead = time.Minute
 	// A lead fades in this many times its length. That is quicker than clocks drift, so nodes cannot drive each other on.
 	ageLeadFade = 16
 )

@@ -10,12 +10,27 @@ import (
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/testing/simhost"
 )
 
 func TestATransactionGetsItsTurnThoughItsHomesClockIsAhead(t *testing.T) {
-	const rivals = 3
 	w := newLoanWorld(t)
 	w.gain(w.lender, 4*time.Second)
+	w.checkTurnOfFarHome()
+}
+
+func TestATransactionGetsItsTurnThoughItsHomesClockIsSecondsAhead(t *testing.T) {
+	w := newLoanWorld(t)
+	w.allBut(w.lender, func(m *simhost.Machine) { m.Process().PauseWithClock() })
+	w.pass(4 * time.Second)
+	w.allBut(w.lender, func(m *simhost.Machine) { m.Process().Resume() })
+	w.pass(time.Second)
+	w.settle()
+	w.checkTurnOfFarHome()
+}
+
+func (w *loanWorld) checkTurnOfFarHome() {
+	const rivals = 3
 	for range 100 { // so that it is the home
 		w.c.send(incrBoth(w.far, "warm")).next()
 	}
@@ -28,7 +43,7 @@ func TestATransactionGetsItsTurnThoughItsHomesClockIsAhead(t *testing.T) {
 	before := begun
 	w.c.send(inMulti("INCR "+w.far, "INCR a", "INCR b")...).expect("+OK", "+QUEUED", "+QUEUED", "+QUEUED", "*[:101 …")
 	if passed := begun - before; passed > 3*rivals {
-		t.Errorf("%d clients began %d transactions while it waited", rivals, passed)
+		w.t.Errorf("%d clients began %d transactions while it waited", rivals, passed)
 	}
 	served()
 }
