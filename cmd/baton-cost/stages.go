@@ -22,7 +22,7 @@ const byTheClock = "ticks and control (not in the total)"
 var nodeStages = []stage{
 	newStage("journal", `\(\*Journal\)\.(writeNext|gather|write|settle|Run)|journal\.\(\*batch`),
 	newStage("replicas: apply", `\(\*Store\)\.Apply`),
-	newStage("replicas: take", `replication\.\(\*receiver|\(\*Inlet\)`),
+	newStage("replicas: take", `replication\.\(\*receiver|\(\*Inlet\)|\.(take|open)Row`),
 	newStage("sending to replicas", `replication\.\(\*sender|\(\*Outlet\)`),
 	newStage("streams", `front/feed[./]|\(\*reminder\)`),
 	newStage(byTheClock, `/control/|etcd|/keeper\.|node\.\(\*member|\(\*Copy\)\.(Tick|Expire)`),

@@ -11,25 +11,28 @@ import (
 // Nobody reads a replica's keys, so it lets saved records gather before it applies them. Their
 // cache misses then overlap. Whatever needs the keys to be current calls Apply first.
 const (
-	applyRecords = 32
+	ApplyRecords = 32
 	applyBytes   = 32 << 10
 )
 
 // Behind is the number of saved records that have yet to be applied.
 func (k *Keys) Behind(l *log.Log) record.Index { return l.Saved - min(l.Saved, k.applied) }
 
+// HasMuchToApply reports that the next move of the saved point should not wait for more records.
+func (k *Keys) HasMuchToApply() bool { return k.unapplied >= applyBytes }
+
 // Saved follows a move of the saved point, and reports whether to Apply now. An active has applied its records already,
 // and only has their undo to free. That is left to its next write or tick, which have the keys in their cache anyway.
 func (k *Keys) Saved(l *log.Log, leads, follows bool) (apply bool) {
 	behind := k.Behind(l)
-	if k.unapplied >= applyBytes {
+	if k.HasMuchToApply() {
 		return true
 	}
 	if leads && behind == 0 && !k.undo && k.largeWrite == 0 {
 		k.unreleased = true
 		return false
 	}
-	return !follows || behind >= applyRecords
+	return !follows || behind >= ApplyRecords
 }
 
 // Unreleased reports that undo has been left so.

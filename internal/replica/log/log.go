@@ -145,7 +145,11 @@ func (l *Log) Append(r record.Record) {
 		l.charge(cap(k.data))
 	}
 	k := &l.chunks[len(l.chunks)-1]
-	if !Large(r) {
+	switch end := len(k.data); {
+	case Large(r):
+	case &k.data[:end+1][end] == &r[0]: // see Spare
+		k.data = k.data[:end+len(r)]
+	default:
 		k.data = append(k.data, r...)
 	}
 	k.ended = branch && len(k.ends) > 0
@@ -154,6 +158,16 @@ func (l *Log) Append(r record.Record) {
 	if branch {
 		l.setBranches(append(l.Branches, r.Branch(l.Last.Index)))
 	}
+}
+
+// Spare returns an empty slice with up to so much of the memory that the next records will take. Those that are put there
+// beforehand are not copied again by Append. Any other change to the log takes it back.
+func (l *Log) Spare(bytes int) []byte {
+	if len(l.chunks) == 0 || l.chunks[len(l.chunks)-1].ended {
+		return nil
+	}
+	data := l.chunks[len(l.chunks)-1].data
+	return data[len(data):len(data):min(cap(data), len(data)+bytes)]
 }
 
 // Cut drops the records after keep, which must all be unsaved.

@@ -33,6 +33,18 @@ func (s *syncing) LastFrame() *frame.Frame {
 	return s.Marks[len(s.Marks)-1].Frame
 }
 
+// Mark notes that a frame has the records up to last.
+func (s *syncing) Mark(f *frame.Frame, last record.Index, epoch record.Epoch, calm uint32) {
+	if s.Marks == nil {
+		s.Marks = s.Room[:0]
+	}
+	if f != s.LastFrame() {
+		s.Marks = append(s.Marks, Mark{})
+	}
+	m := &s.Marks[len(s.Marks)-1] // filled in place: journal/struct-copies.md
+	m.Frame, m.Last, m.Epoch, m.Calm = f, last, epoch, calm
+}
+
 // MarkOf returns the mark of an unsaved record, or an empty one if its frame has been settled.
 func (s *syncing) MarkOf(i record.Index) Mark {
 	if n := sort.Search(len(s.Marks), func(k int) bool { return s.Marks[k].Last >= i }); n < len(s.Marks) {

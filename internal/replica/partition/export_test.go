@@ -150,3 +150,14 @@ func (c *Copy) WhileRewound(f func()) {
 }
 
 func (c *Copy) EnvForTest() *Env { return c.env }
+
+// Piled counts the records in the copy's row, and leaves them there.
+func (c *Copy) Piled() int {
+	if !c.piling {
+		return 0
+	}
+	return int(c.follow.row.next - 1 - c.log.Last.Index)
+}
+
+// Unapplied counts those in its log that it has not applied.
+func (c *Copy) Unapplied() int { return int(c.log.Last.Index - c.keys.Applied()) }

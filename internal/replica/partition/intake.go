@@ -39,6 +39,8 @@ type Intake struct {
 
 	kept       record.Index // the end of its log when it accepted an offer, until it is sent a later record
 	owesAccept bool
+
+	row row // see pile.go
 }
 
 // Copy returns the copy that follows.

@@ -126,7 +126,7 @@ func (c *Copy) replay(e *frame.Entry, saved *record.Index) {
 		case i <= l.Saved || follows():
 		case followed:
 			c.cut(i - 1)
-			c.remember(log.Keepable(record.Run(r)))
+			c.remember(log.Keepable(record.Run(r)), l.Saved)
 		default:
 			return
 		}

@@ -76,33 +76,48 @@ type group struct {
 	visits   [GroupSize]Visit
 }
 
-// each hands the messages in b to their copies, a group at a time.
-func (g *group) each(t *Table, b []byte, cut func(*Message, []byte) ([]byte, error), handle func(*Copy, *Message)) (err error) {
-	if len(b) == 0 {
-		return nil
-	}
-	messages, visits := &g.messages, &g.visits
-	defer clear(messages[:]) // or they would pin the packet
-	for len(b) > 0 {
-		n := 0
-		for ; n < len(messages) && len(b) > 0; n++ {
-			m := &messages[n]
-			if b, err = cut(m, b); err != nil {
+// each hands the messages in some parts of a packet to their copies, a group at a time.
+func (g *group) each(t *Table, cut func(*Message, []byte) ([]byte, error), handle func(*Copy, *Message), parts ...[]byte) (err error) {
+	n := 0
+	for _, b := range parts {
+		for len(b) > 0 {
+			b, err = g.add(n, t, cut, b)
+			if err != nil {
+				clear(g.messages[:])
 				return err
 			}
-			if err := m.checkKnown(); err != nil {
-				return err
+			n++
+			if n == GroupSize {
+				g.handle(n, handle)
+				n = 0
 			}
-			if int(m.Partition) >= t.Partitions() {
-				return fmt.Errorf("there is no partition %d", m.Partition)
-			}
-			visits[n] = Visit{Copy: t.Get(m.Partition), Bytes: len(m.Body), ID: m.requestID()}
-			visits[n].Prefetch()
-		}
-		Prepare(visits[:n])
-		for i := range n {
-			handle(visits[i].Copy, &messages[i])
 		}
 	}
+	g.handle(n, handle)
 	return nil
+}
+
+// add makes the first message in b the group's i'th.
+func (g *group) add(i int, t *Table, cut func(*Message, []byte) ([]byte, error), b []byte) (rest []byte, err error) {
+	m := &g.messages[i]
+	if rest, err = cut(m, b); err != nil {
+		return nil, err
+	}
+	if err := m.checkKnown(); err != nil {
+		return nil, err
+	}
+	if int(m.Partition) >= t.Partitions() {
+		return nil, fmt.Errorf("there is no partition %d", m.Partition)
+	}
+	g.visits[i] = Visit{Copy: t.Get(m.Partition), Bytes: len(m.Body), ID: m.requestID()}
+	g.visits[i].Prefetch()
+	return rest, nil
+}
+
+func (g *group) handle(n int, handle func(*Copy, *Message)) {
+	Prepare(g.visits[:n])
+	for i := range n {
+		handle(g.visits[i].Copy, &g.messages[i])
+	}
+	clear(g.messages[:n]) // or they would pin the packet
 }

@@ -51,7 +51,7 @@ func (c *Copy) mayCallRoll() bool {
 
 // callRoll returns a call to the links of a route that has yet to be sent.
 func (c *Copy) callRoll(route frame.Route, lane *frame.Lane) *frame.Frame {
-	f, wake := c.orShared(lane).Call(route[1:])
+	f, wake := c.env.orShared(lane).Call(route[1:])
 	c.wake(wake)
 	return f
 }

@@ -25,17 +25,34 @@ const EntryHeaderBytes = 38
 
 var le = binary.LittleEndian
 
+// Header is an encoded entry without its records.
+type Header [EntryHeaderBytes]byte
+
+// Epoch is the entry's.
+func (h *Header) Epoch() record.Epoch { return record.Epoch(le.Uint32(h[6:])) }
+
+// First is the entry's.
+func (h *Header) First() record.Index { return record.Index(le.Uint64(h[14:])) }
+
+// Saved is the entry's.
+func (h *Header) Saved() record.Index { return record.Index(le.Uint64(h[30:])) }
+
+// SetOwn sets the fields in which the copies' entries for one record differ.
+func (h *Header) SetOwn(generation uint32, saved record.Index) {
+	le.PutUint32(h[10:], generation)
+	le.PutUint64(h[30:], uint64(saved))
+}
+
 // AppendHeader appends all of the entry but its records.
 func (e *Entry) AppendHeader(b []byte) []byte {
 	b = append(b, make([]byte, EntryHeaderBytes)...)
-	h := (*[EntryHeaderBytes]byte)(b[len(b)-EntryHeaderBytes:])
+	h := (*Header)(b[len(b)-EntryHeaderBytes:])
 	le.PutUint32(h[0:], uint32(len(e.Run)))
 	le.PutUint16(h[4:], uint16(e.Partition))
 	le.PutUint32(h[6:], uint32(e.Epoch))
-	le.PutUint32(h[10:], e.Generation)
 	le.PutUint64(h[14:], uint64(e.First))
 	le.PutUint64(h[22:], uint64(e.Previous))
-	le.PutUint64(h[30:], uint64(e.Saved))
+	h.SetOwn(e.Generation, e.Saved)
 	return b
 }
 
@@ -53,9 +70,10 @@ func (e *Entry) Cut(b []byte) (rest []byte, err error) {
 	if size > len(b) {
 		return nil, record.ErrMalformed
 	}
-	e.Partition, e.Epoch, e.Generation = partition, record.Epoch(le.Uint32(b[6:])), le.Uint32(b[10:])
-	e.First, e.Previous = record.Index(le.Uint64(b[14:])), record.BranchID(le.Uint64(b[22:]))
-	e.Saved, e.Run = record.Index(le.Uint64(b[30:])), b[EntryHeaderBytes:size]
+	h := (*Header)(b)
+	e.Partition, e.Epoch, e.Generation = partition, h.Epoch(), le.Uint32(b[10:])
+	e.First, e.Previous = h.First(), record.BranchID(le.Uint64(b[22:]))
+	e.Saved, e.Run = h.Saved(), b[EntryHeaderBytes:size]
 	_, err = e.Run.Check()
 	return b[size:], err
 }

@@ -108,19 +108,31 @@ func (run Run) Check() (count int, err error) {
 
 // CheckChanges fails unless this release knows every change in a run that passed Check. A copy applies a record only
 // after it has acknowledged it, which is too late to find that out.
-func (run Run) CheckChanges() (err error) {
-	var c Change
+func (run Run) CheckChanges() error {
 	for r := range run.All() {
 		if r.Kind() != KindChanges {
 			continue
 		}
-		for body := r.Body(); len(body) > 0; {
-			if body, err = c.Cut(body); err != nil {
-				return err
-			}
+		if err := checkChanges(r.Body()); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// IsOnePlainRecord reports that a run is a single record of KindChanges with no tie or mail, and passes Check and CheckChanges.
+func (run Run) IsOnePlainRecord() bool {
+	r := Record(run)
+	return len(r) >= HeaderBytes && int(binary.LittleEndian.Uint32(r)) == len(r) && Kind(r[4]&^hasOutcome) == KindChanges &&
+		r.outcomeStart() >= HeaderBytes && checkChanges(r[HeaderBytes:r.outcomeStart()]) == nil
+}
+
+func checkChanges(body []byte) (err error) {
+	var c Change
+	for len(body) > 0 && err == nil {
+		body, err = c.Cut(body)
+	}
+	return err
 }
 
 // Cut splits off the first record of a run that is not empty.
