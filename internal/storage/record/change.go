@@ -132,23 +132,32 @@ func (c *Change) Append(b []byte) []byte {
 
 // Cut sets c to the first change in b, whose memory it shares, and returns what follows.
 func (c *Change) Cut(b []byte) (rest []byte, err error) {
-	if len(b) == 0 {
+	const leastBytes = 4
+	if len(b) < leastBytes {
 		return nil, ErrMalformed
 	}
 	c.Op, c.Type = Op(b[0]>>4), Type(b[0]&15)
-	if c.Op < Put || c.Op > LastOp || c.Type > LastType {
+	keyBytes, at := uint64(b[1]), 2
+	if keyBytes >= 0x80 {
+		keyBytes, at = uvarintAt(b, 1)
+	}
+	if c.Op < Put || c.Op > LastOp || c.Type > LastType || at < 0 || keyBytes >= uint64(len(b)-at) {
 		return nil, ErrMalformed
 	}
-	if c.Key, b, err = CutElement(b[1:]); err != nil {
-		return nil, err
-	}
-	deadline, b, err := cutUvarint(b)
-	if err != nil {
-		return nil, err
+	end := at + int(keyBytes)
+	c.Key = b[at:end:end]
+	deadline, at := uint64(0), end+1
+	if b[end] != 0 {
+		deadline, at = uvarintAt(b, end)
 	}
 	c.Deadline = int64(deadline)
-	c.Value, rest, err = CutElement(b)
-	return rest, err
+	valueBytes, at := uvarintAt(b, at)
+	if at < 0 || valueBytes > uint64(len(b)-at) {
+		return nil, ErrMalformed
+	}
+	end = at + int(valueBytes)
+	c.Value = b[at:end:end]
+	return b[end:], nil
 }
 
 // AppendElement appends e behind its length.
@@ -158,8 +167,8 @@ func AppendElement(b, e []byte) []byte {
 
 // CutElement undoes AppendElement.
 func CutElement(b []byte) (e, rest []byte, err error) {
-	n, head := binary.Uvarint(b)
-	if head <= 0 || n > uint64(len(b)-head) {
+	n, head := uvarintAt(b, 0)
+	if head < 0 || n > uint64(len(b)-head) {
 		return nil, nil, ErrMalformed
 	}
 	return b[head:][:n:n], b[head:][n:], nil
@@ -233,12 +242,4 @@ func CutEnds(b []byte) (first, last []byte, err error) {
 		return nil, nil, ErrMalformed
 	}
 	return first, last, nil
-}
-
-func cutUvarint(b []byte) (uint64, []byte, error) {
-	v, n := binary.Uvarint(b)
-	if n <= 0 {
-		return 0, nil, ErrMalformed
-	}
-	return v, b[n:], nil
 }

@@ -1,6 +1,6 @@
 package main
 
-// These bugs are in the rows through which replicas take most records (replica/partition/pile.go).
+// These bugs are in the rows through which replicas take most records (replica/partition/pile.go), and in their applying.
 var _ = area([]bug{
 	{
 		name: "pile-answers-before-its-sync", test: "replica/partition.TestAPiledWriteWaitsForItsSync",
@@ -22,5 +22,9 @@ var _ = area([]bug{
 	{
 		name: "pile-checks-no-record", test: "replica/partition.TestARowTakesNoRecordThatIsNotUnderstood", odds: unseen,
 		edits: []edit{{"replica/partition/pile.go", " || !run.IsOnePlainRecord()", ""}},
+	},
+	{
+		name: "fields-overwritten-under-a-snapshot", test: "storage/store.TestARunHasTheEffectOfItsRecordsAndLeavesASnapshotAlone", odds: unseen,
+		edits: []edit{{"storage/store/apply.go", "if e.header().refs > 1 {", "if false {"}},
 	},
 })
