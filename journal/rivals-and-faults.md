@@ -46,3 +46,9 @@ At level 4 any do, so starvation there can pass if a fault overlaps it. A second
 
 The simulator's summary counts the uses. At 60a3f141 there was none in 630 fresh seeds, with 822 faults and 370,000 calls in their calms. One of those seeds showed a fourth cause: [clocks that are seconds apart](bugs/clock-ahead-cost-transactions-their-turn.md).
 In the scratch build, before the second cure, it excused 3 seeds of the 4 that had failed at level 4, and the fourth had been reshuffled.
+After that fix, 615 more seeds had 867 faults and 380,000 calls in their calms, and 11 transactions were excused. Four of those were in the seed below.
+
+## What is left
+
+**One seed in those 615 still fails:** `transactions` 40075, on d1668f9f with a lead of a minute. It is at level 4, and has large values. Its saves take 0.1 to 0.4 s, so the line for the rushed keys is about a second long with no fault.
+Two short splits then cost more than the rest of the timeout. Two of its refused transactions fall outside the excuse, and a `DEL` that ran in parts, late behind a refused `MGET`, got `UNKNOWN`. No answer was wrong, and no stuck loan was seen. Why its saves are so slow was not traced.

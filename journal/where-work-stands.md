@@ -20,6 +20,7 @@ Mend these before anything else. The loads that fail are new, but they are fault
 ## Known bugs, which come before any speed work
 
 - **Losses that a server can fix,** in `docs/known-issues.md`, each with a case: a supervised gateway's crash during a handover or a takeover; and a client that is closed in silence to free memory. `NOSCRIPT` at a handover under a `WATCH` also remains.
+- One simulated seed in 615 [still fails `P8 answered`](rivals-and-faults.md#what-is-left), at level 4 with very slow saves.
 - A bare write that is sent just as its home goes out gets `UNKNOWN`, as a `SET` would: only the home knows whether it has committed. What could be mended is that it then holds up its connection's healthy partitions.
 - Not traced: the order of messages that broke once with rarer ticks was not found again in 2,250 seeds.
 - By reading only: if a copy with a full disk restarts in the middle of a search for history, an unnamed stream there may wait until it has room.
