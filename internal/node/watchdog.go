@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/platform/pulse"
 )
 
 type watchdog struct {
@@ -17,7 +19,7 @@ type watchdog struct {
 	guide atomic.Pointer[partmap.Node]
 }
 
-// watch reports any loop that hangs. The node then stops its heartbeats, and is failed over. loops[0] is the control
+// watch reports any loop that hangs. The node then stops its heartbeats and its pulse, and is failed over. loops[0] is the control
 // loop.
 func (n *Node) watch(loops []*loop.Loop) {
 	// Counting looks, not time, keeps a frozen process from blaming its workers when it thaws.
@@ -40,6 +42,20 @@ func (n *Node) watch(loops []*loop.Loop) {
 		}
 		n.watchdog.stuck.Store(stuck)
 		n.standIn(time.Duration(looks[0])*times.Look > times.Silence)
+		n.pulse.Mute(stuck || n.hung() || n.watchdog.broken.Load())
+	}
+}
+
+// startPulse lets peers tell when this node is only late. Without one, they take that for a failure sooner.
+func (n *Node) startPulse(peers host.Listener) {
+	n.pulse.Key = pulse.Key{n.host.Random(), n.host.Random()}
+	listener, ok := peers.(host.PulseListener)
+	if !ok {
+		return
+	}
+	var err error
+	if n.pulsePort, err = listener.StartPulse(&n.pulse); err != nil {
+		n.cfg.Log.Warn("cannot open the peer port for UDP, so this node may be failed over when it is only short of cores", "error", err)
 	}
 }
 

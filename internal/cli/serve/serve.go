@@ -65,7 +65,7 @@ func run(ctx context.Context, s *Settings, memory *settings.Memory, version stri
 	}
 	s.size(&p.config, m)
 	fitDescriptors(&p.config)
-	p.config.TLS = p.clientTLS != nil
+	p.config.TLS, p.config.Throttle = p.clientTLS != nil, system.Throttle()
 	if err := system.LeaveMemoryToHeir(); err != nil {
 		p.config.Log.Warn("if this node is killed, its peers may notice only its silence", "error", err)
 	}

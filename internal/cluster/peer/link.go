@@ -15,12 +15,14 @@ const keptOutputBytes = 4 << 20
 type Link struct {
 	Remote Identity
 	// Told is the edition of the address book that the link has carried.
-	Told   uint64
-	socket *loop.Socket
-	trust  trust
-	first  [][]byte // to be written before out
-	out    []byte
-	sent   int
+	Told uint64
+	// ToldPulse says that it has carried the key of this node's pulse.
+	ToldPulse bool
+	socket    *loop.Socket
+	trust     trust
+	first     [][]byte // to be written before out
+	out       []byte
+	sent      int
 }
 
 // Attach hands c to the task's loop.
@@ -141,6 +143,8 @@ type Outbound struct {
 	Silence time.Duration
 	// Err is why the last dial failed, or nil if it did not.
 	Err error
+	// Reached is the address at which the last good dial found the node, or nil.
+	Reached host.Addr
 
 	dialling bool
 	backoff  time.Duration
@@ -165,6 +169,7 @@ func (o *Outbound) Connect(addr string, now host.Instant) {
 		}
 		o.Loop.Do(func() {
 			if o.dialling = false; err == nil {
+				o.Reached = c.RemoteAddr()
 				err = o.Attach(o.Task, c)
 			}
 			if o.Err = err; err == nil {

@@ -46,6 +46,7 @@ type contact struct {
 	lapses
 	carrier
 	heldCall heldCall
+	pulse    peerPulse
 }
 
 func (a *Agent) contact(id partmap.NodeID) *contact {
@@ -79,6 +80,7 @@ func (a *Agent) send(to partmap.NodeID, m *message) {
 func (a *Agent) queue(link *peer.Link, m *message) {
 	if link.Queued() < maxQueuedBytes {
 		a.tellClaims(link)
+		a.tellPulse(link)
 		link.Frame(func(b []byte) []byte { return append(b, a.encoder.encode(m)...) })
 	}
 }
@@ -191,6 +193,8 @@ func (a *Agent) handle(p *contact, from partmap.Member, m *message, now host.Ins
 	switch {
 	case m.Claims != nil:
 		a.Endpoint.Book.Learn(m.Claims...)
+	case m.Pulse != nil:
+		a.heardPulseNote(p, m.Pulse)
 	case a.Node.Stuck():
 	case m.Beat != nil:
 		a.heardBeat(p, m, now)

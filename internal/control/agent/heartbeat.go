@@ -66,6 +66,7 @@ func (a *Agent) newBeat(now host.Instant) beat {
 
 func (a *Agent) beat(now host.Instant) {
 	a.setPace(now)
+	a.Pulse.Beat()
 	b := a.newBeat(now)
 	a.saveTimes.note(a.detector.SaveTime())
 	if b.Vitals.Sync > a.Timing.SlowDelay/2 {

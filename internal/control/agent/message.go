@@ -40,6 +40,7 @@ type message struct {
 
 	Stopwatches []clockfile.Stopwatch `cbor:"30,keyasint,omitempty"` // with a Beat, in answer to a LastRun
 	Stopwatch   *stopwatchCall        `cbor:"31,keyasint,omitempty"`
+	Pulse       *pulseNote            `cbor:"40,keyasint,omitempty"` // from format level 5 on
 }
 
 func (m *message) encode() []byte {

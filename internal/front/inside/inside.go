@@ -43,7 +43,7 @@ func (g *Gateways) Forwarder() (*forwarder.Forwarder, error) {
 		const workersEach = 4 // of the node's, for each of its own
 		return forwarder.StartForwarder(peerDialler{g.env.Host, g.env, g.env.DialPeer}, gateway.Config{
 			Nodes: []string{g.addr}, Users: g.users, Workers: g.workers / workersEach,
-			Timeout: partition.ParkTime, BufferBytes: g.env.Allowance.Bytes() / 2,
+			Timeout: gateway.DefaultTimeout, BufferBytes: g.env.Allowance.Bytes() / 2,
 		}, g.env.Commands.Scripts())
 	})
 }

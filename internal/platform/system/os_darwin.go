@@ -158,3 +158,6 @@ func (*eventQueue) doze(d time.Duration) unix.Errno {
 func limitSilence(fd int, d time.Duration) error {
 	return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int((d+time.Second-1)/time.Second))
 }
+
+// Throttle is 0, since macOS has no CPU quotas.
+func Throttle() time.Duration { return 0 }

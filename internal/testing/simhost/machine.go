@@ -125,6 +125,7 @@ type Process struct {
 	random      *rand.PCG
 
 	dead, paused bool
+	starved      bool // the pause leaves its pulse running
 	threads      []*thread
 	frozen       []*thread // due to run, but paused
 	listeners    []*listener
@@ -163,7 +164,7 @@ func (p *Process) Alive() bool { return !p.dead }
 
 // Pause freezes the threads, as SIGSTOP would. The clock runs on, and the
 // machine still accepts connections and data.
-func (p *Process) Pause() { p.paused = true }
+func (p *Process) Pause() { p.paused, p.starved = true, false }
 
 // PauseWithClock is Pause for a virtual machine whose clock stops too, so that no timer shows the pause.
 func (p *Process) PauseWithClock() {
@@ -179,7 +180,7 @@ func (p *Process) Resume() {
 		p.machine.startClock()
 	}
 	p.world.wakeAll(p.frozen)
-	p.paused, p.frozen = false, nil
+	p.paused, p.starved, p.frozen = false, false, nil
 }
 
 // Now implements host.Host. A preemption falls after the reading, which is then stale.

@@ -20,10 +20,11 @@ const (
 
 // link is the way from one machine to another.
 type link struct {
-	from, to      *Machine
-	cut           bool
-	delay, jitter time.Duration // added to the world's
-	clearAt       time.Duration // when the last packet that they have held up arrives
+	from, to        *Machine
+	cut             bool
+	passesDatagrams bool          // though it is cut
+	delay, jitter   time.Duration // added to the world's
+	clearAt         time.Duration // when the last packet that they have held up arrives
 }
 
 func (w *World) link(from, to *Machine) *link {
@@ -82,7 +83,10 @@ func (w *World) Cut(a, b *Machine) {
 
 // CutOneWay holds up what one machine sends to another. Open connections still
 // carry data the other way, but no new one can be made.
-func (w *World) CutOneWay(from, to *Machine) { w.link(from, to).cut = true }
+func (w *World) CutOneWay(from, to *Machine) {
+	l := w.link(from, to)
+	l.cut, l.passesDatagrams = true, false
+}
 
 // Isolate cuts a machine from all that exist now.
 func (w *World) Isolate(m *Machine) {
@@ -148,6 +152,7 @@ type listener struct {
 	backlog []*endpoint
 	waiting waitList
 	closed  bool
+	pulse   *pulsePort // may be nil
 }
 
 // Listen listens on addr's port, whatever its host.

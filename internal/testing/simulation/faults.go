@@ -12,7 +12,7 @@ import (
 )
 
 var faults = []fault{
-	kill, cutPower, cutAllPower, killSeveral, stop, pause, jumpWall,
+	kill, cutPower, cutAllPower, killSeveral, stop, pause, starve, jumpWall,
 	isolate, split, cutLink, delay, resetConnections,
 	stallDisk, hangReads, slowDisk, fillDisk, failWrite, failSync, corrupt, scrub, restoreOldDisk, wipe,
 	move, join, drain, remove,
@@ -69,6 +69,14 @@ func pause(c *cluster, s *server) {
 	} else if p := s.Process(); p != nil {
 		p.Pause()
 		c.forAWhile("fault: pause", p.Resume, s)
+	}
+}
+
+// starve leaves a server only its pulse. It is late if that ends soon, and else hung.
+func starve(c *cluster, s *server) {
+	if p := s.Process(); p != nil {
+		p.Starve()
+		c.forAWhile("fault: starvation", p.Resume, s)
 	}
 }
 

@@ -160,13 +160,13 @@ type hidden struct {
 }
 
 var (
-	interruptions = hidden{faults: []fault{pause, resetConnections, stallDisk, move, pauseGateway, killGateway, cutGateway}, lasts: time.Second}
+	interruptions = hidden{faults: []fault{pause, starve, resetConnections, stallDisk, move, pauseGateway, killGateway, cutGateway}, lasts: time.Second}
 	// Restarted nodes outwait any election before they vote, and that is part of the outage.
 	restarts = hidden{faults: []fault{kill, cutPower, cutAllPower, killSeveral, stop}, lasts: 600 * time.Millisecond, includesLoads: true}
 	// A cut outlasts its end by a dial's gap, and then by any election and role change.
 	cuts = hidden{faults: []fault{isolate, split}, lasts: 1400 * time.Millisecond}
 	// These need a cluster that can spare a node.
-	losses = hidden{faults: []fault{kill, cutPower, stop, pause, isolate, stallDisk, refill}, lasts: 4 * gateway.DefaultTimeout}
+	losses = hidden{faults: []fault{kill, cutPower, stop, pause, starve, isolate, stallDisk, refill}, lasts: 4 * gateway.DefaultTimeout}
 )
 
 func refill(c *cluster, s *server) {

@@ -13,8 +13,11 @@ import (
 // Ports are drawn from below the range that kernels give to outgoing connections.
 const lowestPort, highestPort = 12000, 28000
 
+// markerOffset leads from a TCP port to the UDP port that reserves it.
+const markerOffset = 32768
+
 // reservation keeps other test processes off some TCP ports, even while the node
-// that uses them is down, by holding the UDP ports of the same numbers.
+// that uses them is down, by holding UDP ports of its own for them. Those of the same numbers are for the nodes' pulses.
 type reservation []net.PacketConn
 
 func (r reservation) release() {
@@ -39,7 +42,7 @@ func ReservePorts(offsets ...int) (base int, release func(), err error) {
 
 func reserveAt(base int, offsets []int) (held reservation, err error) {
 	for _, offset := range offsets {
-		marker, err := net.ListenPacket("udp", loopback(base+offset))
+		marker, err := net.ListenPacket("udp", loopback(base+offset+markerOffset))
 		if err == nil {
 			held = append(held, marker)
 			err = bindable(loopback(base + offset))
