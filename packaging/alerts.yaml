@@ -28,6 +28,11 @@ groups:
         for: 15s
         labels: {severity: critical}
         annotations: {summary: "A worker on {{ $labels.instance }} makes no progress."}
+      - alert: BatonZoneLost
+        expr: max by (job) (baton_cluster_zones_lost) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "Every node of a zone is down."}
       - alert: BatonNodeDown
         expr: up{job="baton"} == 0 or baton_has_controller == 0 and on (job) max by (job) (baton_is_controller) == 1
         for: 1m

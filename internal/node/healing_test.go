@@ -5,10 +5,13 @@ package node_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/node"
 )
 
 // A small copy's refill is mostly two syncs, so one at a time would take their sum.
@@ -54,4 +57,44 @@ func TestPartitionsThatLoseTwoCopiesAreRefilledSideBySide(t *testing.T) {
 		t.Errorf("%d partitions were down, for up to %v", down, took)
 	}
 	t.Logf("%d partitions were down, for up to %v", down, f.world.Now()-began)
+}
+
+func TestALostZoneIsNotHealthyAndIsRebuiltLate(t *testing.T) {
+	const grace = 400 * ms
+	f := newFleet(t, 6, 16, func(i int, cfg *node.Config) { cfg.Zone, cfg.RebuildAfter = fmt.Sprint("z", i%3), grace })
+	f.awaitSettled()
+	zone, observer := []*fleetNode{f.nodes[1], f.nodes[4]}, f.nodes[5]
+	isRebuilt := func() bool {
+		return slices.ContainsFunc(observer.Map().Nodes, func(n *partmap.Node) bool { return n.Away })
+	}
+	lose := func() {
+		for _, n := range zone {
+			n.process.Pause()
+		}
+		if f.run(20 * grace); isRebuilt() {
+			t.Fatal("a rebuild has begun")
+		}
+	}
+	lose()
+	for _, n := range zone {
+		n.process.Resume()
+		if f.run(3 * grace); isRebuilt() {
+			t.Fatal("a rebuild has begun, since the zone's nodes came back in turn")
+		}
+	}
+	f.await("healthy", time.Minute, 100*ms, func(s *admin.Status) bool { return s.Healthy })
+
+	lose()
+	s := f.await("rebuilt", 20*grace, 100*ms, func(s *admin.Status) bool { return s.Settled })
+	if s.Healthy || len(s.Problems) != 1 || !strings.Contains(s.Problems[0], `zone "z1"`) {
+		t.Errorf("healthy is %v, with the problems %q", s.Healthy, s.Problems)
+	}
+	observer.process.Go(func() {
+		for _, n := range zone {
+			if _, err := observer.Admin(admin.Request{Op: admin.OpDrain, Node: n.Name}); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	f.await("healthy without it", 5*time.Second, 100*ms, func(s *admin.Status) bool { return s.Healthy })
 }

@@ -155,6 +155,7 @@ func (m *member) collectRoles(e emitter) {
 		gauge(e, "cluster_partitions_short", "Partitions with fewer live copies than they should have.", short)
 		gauge(e, "cluster_partitions_down", "Partitions with too few live copies to serve.", down)
 		gauge(e, "cluster_nodes_down", "Nodes that the controller takes for failed.", nodesDown)
+		gauge(e, "cluster_zones_lost", "Zones of several nodes, of which none is up.", len(view.LostZones()))
 	}
 	gauge(e, "peer_slack_seconds", "What slow round trips add to the failure timeout.", m.agent.Slack().Seconds())
 	gauge(e, "clock_offset_seconds", "How far this node's wall clock is ahead of the cluster's time of day.", m.clockOffset().Seconds())

@@ -23,6 +23,14 @@ func warnings(m *partmap.Map) []string {
 	return []string{risk + ": with three nodes or more, run baton copies 3"}
 }
 
+// zoneProblems stay after a lost zone's copies are rebuilt, since the loss of another could then stop the cluster.
+func zoneProblems(m *partmap.Map) (problems []string) {
+	for _, zone := range m.LostZones() {
+		problems = append(problems, fmt.Sprintf("every node of zone %q is down: bring them back, or drain or remove them", zone))
+	}
+	return problems
+}
+
 // blockedElection explains a cluster that has a majority of its voters up, but too few that may vote.
 func blockedElection(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Census) []string {
 	up := map[partmap.NodeID]*agent.Census{}

@@ -20,29 +20,31 @@ type trouble struct {
 	node  partmap.NodeID
 	down  bool
 	since host.Instant
+	grace time.Duration
 }
 
 // in returns the troubles in a newer map.
-func (all troubles) in(m *partmap.Map, now host.Instant) (next troubles) {
+func (all troubles) in(m *partmap.Map, rebuildAfter time.Duration, now host.Instant) (next troubles) {
+	lostZones := m.LostZones()
 	for _, n := range m.Nodes {
 		for len(all) > 0 && all[0].node < n.ID {
 			all = all[1:]
 		}
-		switch {
+		switch grace := controller.Grace(n, lostZones, rebuildAfter); {
 		case n.Away || !n.Down && n.Slow == admin.KeepsUp:
 		case len(all) > 0 && all[0].node == n.ID && all[0].down == n.Down:
-			next = append(next, all[0])
+			next = append(next, trouble{n.ID, n.Down, all[0].since, grace})
 		default:
-			next = append(next, trouble{n.ID, n.Down, now})
+			next = append(next, trouble{n.ID, n.Down, now, grace})
 		}
 	}
 	return next
 }
 
-// overdue lists the nodes whose trouble has outlasted the grace period. The troubles must be those in m.
-func (all troubles) overdue(m *partmap.Map, rebuildAfter time.Duration, now host.Instant) (ids []partmap.NodeID) {
+// overdue lists the nodes whose trouble has outlasted the grace period.
+func (all troubles) overdue(now host.Instant) (ids []partmap.NodeID) {
 	for _, t := range all {
-		if now.Sub(t.since) >= controller.Grace(m.Node(t.node), rebuildAfter) {
+		if now.Sub(t.since) >= t.grace {
 			ids = append(ids, t.node)
 		}
 	}

@@ -49,7 +49,7 @@ func (a *Agent) report(now host.Instant) {
 	r.Unreachable, r.Slow = a.suspects(now)
 	r.Unreliable = a.unreliable(r.Unreachable, now)
 	if self := a.view().Node(a.self.Node); self != nil && self.Voter {
-		r.Overdue = a.troubles.overdue(a.told, a.Timing.RebuildAfter, now)
+		r.Overdue = a.troubles.overdue(now)
 	}
 	interval := a.Timing.Report
 	if len(r.Unreachable)+len(r.Proposals)+len(r.Answers) > 0 || a.awaitsReturn() {

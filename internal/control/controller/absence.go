@@ -12,12 +12,31 @@ import (
 // perhaps with its machine.
 const restartGraces = 6
 
+// zoneGraces is how many it gets if its whole zone is down. That is mostly a cut, and a rebuild would copy a third of the
+// data into zones that have taken on its load too.
+const zoneGraces = 30
+
 // Grace is how long a node may be down before its copies are rebuilt elsewhere.
-func Grace(n *partmap.Node, rebuildAfter time.Duration) time.Duration {
-	if n.Stopping {
+func Grace(n *partmap.Node, lostZones []string, rebuildAfter time.Duration) time.Duration {
+	switch {
+	case slices.Contains(lostZones, n.Zone):
+		return zoneGraces * rebuildAfter
+	case n.Stopping:
 		return restartGraces * rebuildAfter
 	}
 	return rebuildAfter
+}
+
+// longDown reports whether a node's grace period is over. For one that failed before its time, the controller goes by
+// the voters. A zone's nodes come back one by one, so those that are left get as long as for a restart.
+func (d *draft) longDown(n *partmap.Node, lostZones []string) bool {
+	s := d.state(n.ID)
+	if slices.Contains(lostZones, n.Zone) {
+		s.zoneLostAt = d.now
+	} else if s.zoneLostAt > s.downAt && d.now.Sub(s.zoneLostAt) < restartGraces*d.Timing.RebuildAfter {
+		return false
+	}
+	return d.now.Sub(s.downAt) >= Grace(n, lostZones, d.Timing.RebuildAfter) || s.overdue && s.downAt < d.since
 }
 
 // formerPlan is the plan from just before a node went away, and the nodes that it was for.

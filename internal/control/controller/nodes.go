@@ -21,6 +21,7 @@ type nodeState struct {
 
 	trial
 	downAt     host.Instant
+	zoneLostAt host.Instant // when its whole zone was last seen down
 	returnedAt host.Instant // from being down, without a restart
 	admittedAt host.Instant // when it last joined a set
 	cutSince   host.Instant // 0 unless it has a cut link
@@ -69,10 +70,10 @@ func (d *draft) judgeNodes() {
 		}
 	}
 	d.findSlow()
-	eligible := len(eligibleNodes(d.m))
+	eligible, lostZones := len(eligibleNodes(d.m)), d.m.LostZones()
 	for _, n := range d.m.Nodes {
 		next := d.judge(*n)
-		if next.Down && !next.Away && !next.Drained && eligible > d.m.Copies && d.longDown(&next) {
+		if next.Down && !next.Away && !next.Drained && eligible > d.m.Copies && d.longDown(&next, lostZones) {
 			next.Away, eligible = true, eligible-1
 			d.Log.Warn("node is away, so its copies will be rebuilt elsewhere", "peer", n.Name)
 		}
@@ -97,13 +98,6 @@ func (d *draft) judgeNodes() {
 			s.cutSince = cmp.Or(s.cutSince, d.now)
 		}
 	}
-}
-
-// longDown reports whether a node's grace period is over. For one that failed before its time, the controller goes by
-// the voters.
-func (d *draft) longDown(n *partmap.Node) bool {
-	s := d.state(n.ID)
-	return d.now.Sub(s.downAt) >= Grace(n, d.Timing.RebuildAfter) || s.overdue && s.downAt < d.since
 }
 
 // eachAccusation visits those that count. A node that has just come back may have yet to reach its peers again, so its
