@@ -37,6 +37,8 @@ type feeds struct {
 	dialledAt time.Time
 	probedAt  time.Time // when the open ones were last dialled again, as a sign of life
 	shortAt   time.Time // since when too few have answered, or zero
+	// Some request has been late from the first of these to the second, with no long break.
+	troubledFrom, troubledAt time.Time
 }
 
 func (fs *feeds) add(addr string) {
@@ -80,10 +82,20 @@ func (fs *feeds) wanted(now time.Time, trouble time.Duration) int {
 	switch {
 	case missing > 0 && due(now.Sub(fs.shortAt)):
 		return missing
-	case trouble > 0 && due(trouble):
+	case trouble > 0 && due(max(trouble, fs.troubledFor(now))):
 		return 1
 	}
 	return 0
+}
+
+// troubledFor notes that a request is late, and returns for how long one or another has been, up to a limit. In an
+// overload some request always has just become late, and dials at the pace for that would add to the load.
+func (fs *feeds) troubledFor(now time.Time) time.Duration {
+	if now.Sub(fs.troubledAt) > longestRefeed {
+		fs.troubledFrom = now
+	}
+	fs.troubledAt = now
+	return min(now.Sub(fs.troubledFrom), longestRefeed)
 }
 
 // tendFeeds dials what is wanted for troubles whose ages are in this range.

@@ -80,3 +80,27 @@ func TestSlowAnswersDoNotPileUp(t *testing.T) {
 		}
 	}
 }
+
+func TestDialsBackOffWhileOneRequestAfterAnotherIsLate(t *testing.T) {
+	now := time.Now()
+	fs := &fleet(100, 0, now).feeds
+	for range enoughFeeds {
+		fs.open = append(fs.open, &feed{answered: true})
+	}
+	dialsIn := func(span time.Duration) (dials int) {
+		for until := now.Add(span); now.Before(until); now = now.Add(tick) {
+			if fs.wanted(now, tick) > 0 {
+				dials, fs.dialledAt = dials+1, now
+			}
+		}
+		return dials
+	}
+	first := dialsIn(time.Second)
+	if later := dialsIn(10 * time.Second); later < 30 || later > 41 {
+		t.Errorf("it dialled %d times in 10 s", later)
+	}
+	now = now.Add(2 * longestRefeed)
+	if again := dialsIn(time.Second); again != first || first <= 4 {
+		t.Errorf("it dialled %d times in the first second, and %d in that after a break", first, again)
+	}
+}
