@@ -4,6 +4,7 @@ package gateway_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,10 +32,12 @@ func strandedLoan(t *testing.T) *strandedWorld {
 		w.start(i)
 	}
 	w.ask(admin.Request{Op: admin.OpInit, Init: &admin.Init{Nodes: nodes, Partitions: 2, Copies: 3, MinCopies: 2}})
-	both := w.settle().Partitions
+	status := w.settle()
+	both := status.Partitions
 	home, s := both[0], &strandedWorld{world: w, lender: w.machines[both[1].Active[1]-'0']}
 	w.front.Boot()
-	w.restartGateway("n8:7000")
+	// A gateway knows only its seeds and the actives, so one of those must outlive the faults.
+	w.restartGateway(status.Nodes[slices.IndexFunc(status.Nodes, func(n admin.Node) bool { return n.Actives+n.Replicas == 0 })].Addr)
 	c := w.dial().says("INCR {a}free", ":1", "SINTER b warm", "*[]", "SINTER b warm", "*[]")
 	w.dialFrom(w.clients, home.Active+":7000").says("BATON PAUSE 1 400", "+OK")
 	c.send("MULTI", "INCR b", "EXISTS {a}0 {a}1 {a}2 {a}3 {a}4 {a}5 {a}6 {a}7 {a}8 {a}9", "EXEC")
