@@ -32,6 +32,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [after-the-map](after-the-map.md): What a failover costs after the new map, and running commands before an epoch is open
 - [failure-detection](failure-detection.md): Telling a failed node from a slow or half-connected one, in 50 ms
 - [overload](overload.md): Keeping an overloaded cluster from failing over live nodes
+- [pulse](pulse.md): Telling a node that waits for a core from a dead one
 - [restarted-voters](restarted-voters.md): How a voter with an old or empty disk votes again under its Raft id
 - [changes-of-voters](changes-of-voters.md): A hole in that rule just after a change of voters, and how it was closed
 - [dead-voters](dead-voters.md): Letting a bare majority restart while the other nodes are dead

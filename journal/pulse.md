@@ -1,0 +1,67 @@
+# The pulse: telling a late node from a dead one
+
+## The problem
+
+At a thousand loaded nodes the controller changed 15 times in 2.5 minutes, and live nodes were failed over. A hundred starved nodes on one machine showed the same.
+Heartbeats come from a goroutine, and a collection stops every goroutine until each running thread has had a core. One such pause lasted 0.95 s. Of 54 traced false failovers,
+30 followed a pause of over 100 ms, where chance gives a sixth. [Measured timeouts](overload.md) cannot help with the first pause, and stop at 600 ms.
+
+## What was tried
+
+A prototype ran 105 nodes flat out on five cores for 20 to 25 s, while 80 busy loops came and went on each core. It then froze a node.
+
+| Design | Runs | New controllers, in all | False failovers a run | Freeze found after, s |
+|---|--:|--:|--:|--:|
+| As it was | 7 | 3 | 1–9 | 0.6–1.7 |
+| The control loop on its own thread | 1 | 1 | 4 | 1.5 |
+| And at nice −20 | 3 | 2 | 32–68 | 0.7–2.1 |
+| Five voters | 1 | 0 | 6 | 2.4 |
+| Timeouts of up to 2.5 s | 1 | 0 | 1 | over 4 |
+| A drained controller on its own core | 3 | 0 | 12–25 | 0.7–0.9 |
+| A pulse, borne for 2.5 s | 3 | 3 | 0 | 0.7–2.8 |
+| That, and the drained controller | 3 | 0 | 0 | 0.5–0.8 |
+| The same, borne for 1.2 s | 2 | 0 | 1–3 | 0.6–0.7 |
+
+The first guess was that priority would cure it. Priority does not end those pauses, and it probably shortens the measured timeouts. A quick controller likewise holds quicker trials.
+
+## The design
+
+One thread answers datagrams from inside what the runtime takes for an endless system call, with the shortest time slice. A challenge asks it too, and so does a voter whose controller is overdue.
+A stopped, dead or cut-off node has no pulse, so its timeout is as before.
+
+**How long a late node is borne.** The prototype's 2.5 s outlast a gateway's 1.8, so a node that hung with a pulse would have left writes in doubt. It is 1.2 s from the node's last work, and 2 s at most if it goes on acknowledging writes.
+Two other clocks ran out before that:
+
+- An active gives a direct client `UNKNOWN` a second after a replica fell silent. While a peer is late, the copies get the longest slack.
+- A node's forwarder waited 1 s. It passed on a calm network, and left writes in doubt with 10 ms of delay. It now waits as long as a gateway.
+
+Bearing only 0.8 s would have needed neither change, but lost a controller in one run of four (below).
+
+**A pulse must not excuse a broken path.** A firewall may drop TCP and pass UDP. So each answer counts the node's heartbeats, and once three more have been sent and none has come, it earns no time.
+
+**UDP, and not a connection.** The thread cannot do TLS, and each new controller would need a hundred more handshakes, just when [those are dearest](large-cluster-outage.md). The cost is a port to open.
+
+**Signatures.** The thread may not grow its stack or call the runtime, which rules out every library's MAC. SipHash of three words is 25 lines, checked against the reference vector. Each process draws its own key,
+and tells it once on each control connection, from format level 5. A key derived from the cluster's secret would have needed no level, but would have put signatures under that secret on the wire in the clear.
+
+**CPU quotas** stop the pulse too. A node reads its control groups when it starts, and its peers add two periods to its timeout, and do not count delays that short as slowness.
+
+## Results
+
+The same load on 36 nodes and three cores, with the same seeds for each build:
+
+| | Runs | New controllers, in all | False failovers a run | Freeze found after, s |
+|---|--:|--:|--:|--:|
+| Before | 5 | 3 | 2–9 | 0.67–1.15 |
+| Borne for 0.8 s | 4 | 1 | 0 | 0.61–0.77 |
+| Borne for 1.2 s | 5 | 0 | 0 | 0.66–0.92 |
+
+## Costs
+
+| In the simulator, under load | Before | With the pulse |
+|---|--:|--:|
+| A node or controller does no work for good: the slowest write | as at a freeze | 1.23 s |
+| Its control loop hangs, and the watchdog mutes the pulse | as at a freeze | 0.59 s |
+| Only TCP is cut | as at a cut | 0.15–0.17 s |
+
+A node under a quota that it keeps using up holds its partitions' writes up in every period, and now stays. A quota that is set after the start is not seen. A host that stops a whole machine stops its pulse, and macOS has none.
