@@ -152,7 +152,7 @@ func composeStatus(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Cens
 	addUnknownDatabases(s, m, censuses)
 	s.Warnings = append(s.Warnings, orphanWarnings(s.Nodes)...)
 	slices.Sort(refusals)
-	risks := append(refusals, zoneProblems(m)...)
+	risks := slices.Concat(refusals, zoneProblems(m))
 	s.Healthy, s.Problems = s.Complete && len(risks) == 0, append(s.Problems, risks...)
 	for _, name := range slices.Sorted(maps.Keys(consumers)) {
 		s.Consumers = append(s.Consumers, consumers[name])
