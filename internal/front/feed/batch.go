@@ -52,15 +52,19 @@ func (b *batch) overdue() bool { return b.thread != nil && b.thread.Age() >= bat
 
 // event writes all of an event but its detail.
 func (b *batch) event(f *feed, kind string, branch record.BranchID, seq record.Seq) {
+	b.events++
+	b.head(f, kind, branch)
+	b.out.Int(int64(seq))
+}
+
+func (b *batch) head(f *feed, kind string, branch record.BranchID) {
 	var raw [8]byte
 	binary.BigEndian.PutUint64(raw[:], uint64(branch))
-	b.events++
 	b.out.Array(5)
 	b.out.Int(int64(f.partition))
 	b.out.BulkString(kind)
 	b.out.BeginBulk(hex.EncodedLen(len(raw))) // Bulk would put the text on the heap
 	b.out.Buf = append(hex.AppendEncode(b.out.Buf, raw[:]), '\r', '\n')
-	b.out.Int(int64(seq))
 }
 
 func (f *feed) wants(c *record.Change) bool {
@@ -117,7 +121,7 @@ func (b *batch) plainChanges(f *feed, e *partition.Extent) (accepted bool) {
 	}
 	start, from := len(b.out.Buf), f.seq
 	b.makeRoom(wantedBytes)
-	b.event(f, "changes", e.Branch, seq)
+	b.startChanges(f, e.Branch, seq)
 	b.out.Array(total)
 	whole := f.aligned && len(f.prefixes) == 0 // the feed wants all of the next record, so its changes need no counting
 	index, offset := e.First, 0

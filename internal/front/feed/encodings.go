@@ -75,7 +75,7 @@ func (b *batch) copyChanges(f *feed, e *partition.Extent) bool {
 		from = x.records[e.First-1-x.first].end
 	}
 	if last.seq > f.seq {
-		b.event(f, "changes", e.Branch, last.seq)
+		b.startChanges(f, e.Branch, last.seq)
 		b.out.Array(int(last.seq - f.seq))
 		b.out.Raw(x.out.Buf[from:last.end])
 		f.branch = e.Branch

@@ -8,6 +8,7 @@ package feed
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"example.com/baton/internal/storage/record"
 )
@@ -16,18 +17,27 @@ import (
 const packedHeaderBytes = 31
 
 func (b *batch) pack(c *record.Change, seq record.Seq, timeMs int64, last bool) {
-	value := b.packedValue(c)
-	b.out.BeginBulk(packedHeaderBytes + len(c.Key) + len(value))
-	b.out.Buf = append(b.out.Buf, make([]byte, packedHeaderBytes)...)
-	header := b.out.Buf[len(b.out.Buf)-packedHeaderBytes:]
-	binary.LittleEndian.PutUint64(header, uint64(seq))
+	value := c.Value
+	if c.Op > record.Clear || c.Type == record.SortedSet || c.Type == record.Timeline {
+		value = b.packedValue(c)
+	}
+	size := packedHeaderBytes + len(c.Key) + len(value)
+	b.out.BeginBulk(size)
+	start := len(b.out.Buf)
+	b.out.Buf = slices.Grow(b.out.Buf, size+2)[:start+size+2]
+	to := b.out.Buf[start:]
+	header := (*[packedHeaderBytes]byte)(to)
+	binary.LittleEndian.PutUint64(header[0:], uint64(seq))
 	binary.LittleEndian.PutUint64(header[8:], uint64(b.timeOfDay(c.Deadline)))
 	binary.LittleEndian.PutUint64(header[16:], uint64(b.timeOfDay(timeMs)))
 	binary.LittleEndian.PutUint32(header[24:], uint32(len(c.Key)))
-	if header[28], header[29] = byte(c.GivenOp()-record.Put), byte(c.Type); last {
+	header[28], header[29], header[30] = byte(c.GivenOp()-record.Put), byte(c.Type), 0
+	if last {
 		header[30] = 1
 	}
-	b.out.Buf = append(append(append(b.out.Buf, c.Key...), value...), '\r', '\n')
+	copy(to[packedHeaderBytes:], c.Key)
+	copy(to[packedHeaderBytes+len(c.Key):], value)
+	to[size], to[size+1] = '\r', '\n'
 }
 
 // packedValue is the stored value, unless that has numbers which consumers get as text, or bytes which they never get.

@@ -35,7 +35,7 @@ func partOf(r record.Record) (id uint64, changed []record.PartitionID) {
 // changes is plainChanges, but for a feed that accepts parts it writes as many events as those call for.
 func (b *batch) changes(f *feed, e *partition.Extent) (accepted bool) {
 	if !f.acceptsParts {
-		return b.plainChanges(f, e)
+		return b.wholeChanges(f, e) || b.plainChanges(f, e)
 	}
 	for from := f.seq; len(e.Run) > 0 && (f.seq == from || !b.full()); {
 		piece := partition.Extent{First: e.First, Branch: e.Branch}
