@@ -50,6 +50,7 @@ func newMoves(guide []step, s *search[groupState, *operation]) *moves {
 		f := facts{index: len(m.lanes[op.lane]), by: op.latest}
 		for _, args := range op.Commands {
 			_, writes, _ := describe(args)
+			writes = writes && (scriptOf(args) != ScriptRelease || op.Reply != int64(0)) // it mostly finds nothing to release
 			for _, key := range keysOf(args) {
 				m.bits[key] = cmp.Or(m.bits[key], 1<<(len(m.bits)%64))
 				if f.reads |= m.bits[key]; writes {
@@ -174,7 +175,18 @@ func (m *moves) likely(s groupState) (next []move, tried []*operation) {
 	if !slices.ContainsFunc(ready, func(op *operation) bool { return !slices.Contains(tried, op) }) {
 		tried = nil
 	}
-	return m.priced(s, next, unfit), tried
+	// Nothing but a write in doubt can help the call that is due, if it is stuck and so are all that write its keys.
+	stuck := func(op *operation) bool {
+		i := slices.Index(ready, op)
+		return i >= 0 && len(steps[i]) == 0
+	}
+	var urgent keySet
+	if m.temper.bold && inGap && stuck(due) && !slices.ContainsFunc(all, func(op *operation) bool {
+		return !op.optional() && m.facts[op.number].writes&m.facts[due.number].reads != 0 && !stuck(op)
+	}) {
+		urgent = m.facts[due.number].reads
+	}
+	return m.priced(s, next, unfit, urgent), tried
 }
 
 // unlikely returns the other moves. A gap's end may need them, since its snapshot has all keys.
@@ -188,7 +200,7 @@ func (m *moves) unlikely(s groupState, tried []*operation) (next []move) {
 			}
 		}
 	}
-	return m.priced(s, next, 0)
+	return m.priced(s, next, 0, 0)
 }
 
 // mayBeIn reports that a step of the guide is a gap, and that op is not known to come after it.

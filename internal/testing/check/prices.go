@@ -20,13 +20,20 @@ type temper struct {
 	mending, other int
 	// If careful, a scout puts off a call that would keep others from fitting, even if it was answered first.
 	careful bool
+	// If bold, it pays nothing for a write in doubt without which the call that is due cannot fit.
+	bold bool
 }
 
 // Few histories are hard for scouts of all of these.
-var tempers = []temper{{4, 12, true}, {60, 60, true}, {1, 3, false}}
+var tempers = []temper{
+	{mending: 4, other: 12, careful: true},
+	{mending: 60, other: 60, careful: true},
+	{mending: 2, other: 6, bold: true},
+}
 
 // priced sorts the moves from a state, with the likeliest first. Some calls do not fit yet, and unfit holds their keys.
-func (m *moves) priced(s groupState, next []move, unfit keySet) []move {
+// The urgent keys need a write in doubt, so that is free and comes first.
+func (m *moves) priced(s groupState, next []move, unfit, urgent keySet) []move {
 	for _, c := range next {
 		if !c.op.optional() {
 			unfit &^= m.facts[c.op.number].writes
@@ -40,7 +47,9 @@ func (m *moves) priced(s groupState, next []move, unfit keySet) []move {
 			c.spoils = m.spoiled(*c, next)
 		}
 		switch {
-		case !c.op.optional():
+		case !c.op.optional() && urgent != 0:
+			c.cost = otherCost
+		case !c.op.optional(), m.facts[c.op.number].writes&urgent != 0:
 		case m.facts[c.op.number].writes&unfit != 0 || !m.guide[s.next].gap:
 			c.cost = m.temper.mending
 		default:
