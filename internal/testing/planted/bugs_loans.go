@@ -114,8 +114,8 @@ var _ = area([]bug{
 	},
 	// A snapshot has the loans and debts.
 	{
-		name:   "snapshot-forgets-the-ledger",
-		family: "transactions", symptom: "P10|P6|P1 streamed",
+		name: "snapshot-forgets-the-ledger", test: "replica/tables.TestAnOpenLoanOutlivesASnapshot",
+		family: "transactions", symptom: "P10|P6|P1 streamed", odds: rare,
 		edits: []edit{{"replica/tables/tables.go", "b.Ledger = t.Book.At(b.Index)", ""}},
 	},
 	// A transaction that holds loans does not wait for an older one.
