@@ -61,7 +61,10 @@ So a bare write is only held back, unsent, while the gateway knows that its home
 ## Checking
 
 The checker takes a bare command apart by slot, and at level 5 puts every one together again as it does a transaction (`check/spread.go`). A client cannot tell which calls were bundled, and its search gave each write one step of the stream.
-So it notes which calls may have been: a bare command, and what is pipelined behind it (`check/bundles.go`). Only those may share a step, with no other connection's call between them. A read behind a write of its own run may have seen a state that no stream shows, so the order across partitions leaves it out for that slot, and the search alone judges it.
+So it notes which calls may have been: a bare command, and what is pipelined behind it (`check/bundles.go`). Only those may share a step, with no other connection's call between them. A read between two writes of its run that may share a step may have seen a state that no stream shows. The order across partitions then places it only by those two writes, for that slot.
+
+A second reader found the first rules too loose, and eight cases in `bundles_test.go` passed that now fail. A run began even at level 4, or at a command on one slot. Any call behind a write of its run was left out of that order, so a torn `MGET` passed. And a shared run could list any partitions, where it may now list only its neighbours'.
+A read next to a write that has no mark, such as `DEL`, is still taken to be amid a step if its run has writes on both sides of it.
 
 ## What it costs
 

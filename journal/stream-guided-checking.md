@@ -76,7 +76,9 @@ A run on real processes had no verdict, though it had no gap. A gateway's kill h
 Now the first searches leave a change to an answered write that fits no other. And of equal writes in doubt that follow each other on a connection, the earlier takes effect first, which loses no order that matters.
 That record then passed. The second rule also holds in the full search, so a wrong history with such pipelines is named, and does not time out. `doubts_test.go` has a record for each rule.
 
-A second such record still took 1.3 million steps for 302 calls. Many connections' reads had waited out a failover, and each wrong choice cost every subset of them. So in the first searches, a read that fits is never put off. `reads_test.go` has a record that got no verdict without that.
+A second such record still took 1.3 million steps for 302 calls. Many connections' reads had waited out a failover, and each wrong choice cost every subset of them. So in the first searches, a read that fits is never put off. `scout_test.go` has a record that got no verdict without that.
+
+[Scouts](scouts.md) have since replaced all of these first searches.
 
 ## Evidence that the checks can fail
 

@@ -6,13 +6,11 @@ Delete each line when it is done.
 
 Mend these before anything else. The loads that fail are new, but they are fault tests, so they stay as they are.
 
-- **`TestSample`:** `sweeps` seed 5 gets no verdict, since the checker's search runs out of time, also on quiet cores. The planted bugs' control must also pass `sweeps` seeds 1 to 635 and `transactions` 1 to 172, which it is unlikely to: see the runs that fail under rushes, below. It was stopped before it ended.
 - **`baton-faults run --seed 1`** failed once, on cores that two runs shared: three `MGET`s of one long pipeline got `UNAVAILABLE` at the timeout (`P8 answered`), 3 s after a kill. Not traced.
-- **Time.** The simulated tests and the planted bugs took over 14 minutes, and the other jobs 17 more beside other work, against an aim of 18 for everything. The longest parts are the checker's searches, the planted bug `flush-passes-a-loan-of-new-keys`, which now needs 635 seeds, and two gateway tests of 6 and 8 minutes under the race detector.
+- **Time.** The simulated tests and the planted bugs took over 14 minutes, and the other jobs 17 more beside other work, against an aim of 18 for everything. Since then the sample has been split, and four planted bugs that took over 80 seeds are left to their tests. The longest parts are now two gateway tests of 6 and 8 minutes under the race detector.
 
 ## What second readers found
 
-- The checker's rules for bundles are looser than they need be. `noteRun` ignores `Atomic`, so runs at level 4 are excused too. `followsWrite` excuses a read behind any write of its run, bundled or not, so a torn `MGET` there can pass. A shared run may list surplus partitions.
 - `TestASupervisorReplacesItsGatewayAndEndsWithTheLast` can fail if a gateway lives for a second.
 - `e2e/testdata/format-5.zip` predates shared loans and floors, and must be written again.
 - No second reader yet: `TestAnEmptiedNodeThatIsBeingAddedHoldsUpNobody`, `TestOnlyAToolThatLooksForTornTransactionsMayRecover`, the timeout that scripted gateways tell the checker, some end-to-end tests that lost their level 3, and the changes to the cases of old disks and refused writes in bc8ca8b4.

@@ -6,7 +6,7 @@
 They were among the oldest, and younger ones got through. That had [three causes](../rivals-and-faults.md).
 
 **Seed 31, no verdict.** One group has 336 calls, 63 of them in doubt, and its partition's history has gaps. The search of the gaps runs out of time, so this run is neither passed nor shown wrong.
-A first search in which a broken pipeline's writes take effect only as a prefix did not end in time either.
+A first search in which a broken pipeline's writes take effect only as a prefix did not end in time either. [Scouts](../scouts.md) mended this, and the like runs below.
 
 ## More seeds, at cdf01da3
 
@@ -14,7 +14,7 @@ A first search in which a broken pipeline's writes take effect only as a prefix 
 |---|---|---|
 | `queues` 9149; `sweeps` 9044, 9085 | `P8 answered` | Crossings got `UNAVAILABLE` under rushes, as in seed 17. |
 | `transactions` 9096 | No verdict | The quick search stops at an `APPEND` whose client closed at 4.833 s. The lengths in later replies show that it ran after calls that were sent since, which is allowed but which that search rules out. The full search runs out of time. |
-| `queues` 9116; `sweeps` 9131, 9178 | No verdict | Not traced. |
+| `queues` 9116; `sweeps` 9131, 9178 | No verdict | As in seed 31. |
 | `sweeps` 9125 | `P7 refused` | The checker was wrong, and is mended. See below. |
 
 ## `sweeps` 9125: the checker's fault (fixed)
