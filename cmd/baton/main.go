@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -19,6 +20,8 @@ import (
 
 func main() {
 	cobra.EnableCommandSorting = false
+	// Garbage must not take a tool past its container's memory. Servers replace this limit, and outside a container there is none.
+	_, _ = memlimit.Set()
 
 	// Every command's context ends on a signal. Later signals are ignored: a
 	// terminal's Ctrl-C reaches a node both directly and through `baton up`.

@@ -51,7 +51,8 @@ spec:
             periodSeconds: 5
             timeoutSeconds: 5
           resources:
-            requests: {cpu: 250m, memory: 128Mi}
+            requests: {cpu: 250m, memory: 320Mi}
+            limits: {memory: 320Mi} # the gateway fits its buffers and connections to this
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

@@ -76,6 +76,7 @@ spec:
             - --tls-cert=/etc/baton/baton.pem
             - --tls-key=/etc/baton/baton.key
             - --tls-ca= # no certificate can name the pods' addresses, so peers rely on the secret, and ignore BATON_TLS_CA
+            - --workers=2 # as many as the cores that it requests, where the default would count the machine's
             - --log-format=json
           env:
             - {name: BATON_PASSWORD_FILE, value: /etc/baton/password} # also for commands run with kubectl exec

@@ -8,6 +8,8 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"example.com/baton/internal/cli/settings"
+	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/node"
 	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/platform/host"
@@ -32,7 +34,8 @@ type machine struct {
 	memory, disk int64
 }
 
-func measure(disk host.Disk) (m machine, err error) {
+// measureWithoutDisk heeds a container's limits.
+func measureWithoutDisk() (m machine, err error) {
 	ram, err := memlimit.FromSystem()
 	if err != nil {
 		return m, fmt.Errorf("find the machine's memory: %w", err)
@@ -40,9 +43,25 @@ func measure(disk host.Disk) (m machine, err error) {
 	if limit, err := memlimit.FromCgroup(); err == nil {
 		ram = min(ram, limit)
 	}
-	m = machine{cores: runtime.GOMAXPROCS(0), memory: int64(ram)} // which heeds affinity and CPU quotas
-	_, m.disk, err = disk.Space()
+	return machine{cores: runtime.GOMAXPROCS(0), memory: int64(ram)}, nil // which heeds affinity and CPU quotas
+}
+
+func measure(disk host.Disk) (m machine, err error) {
+	if m, err = measureWithoutDisk(); err == nil {
+		_, m.disk, err = disk.Space()
+	}
 	return m, err
+}
+
+// size fills in the settings whose defaults depend on the machine. Of the memory that the program leaves, half is for
+// buffers, and half for what each connection holds by itself.
+func (s *GatewaySettings) size(m machine) {
+	const programBytes, busyConnectionBytes, fewestConnections = 128 << 20, 16 << 10, 1024
+	const coresPerWorker, mostWorkers = 4, 8
+	half := (m.memory - programBytes) / 2
+	s.common.Workers = cmp.Or(s.common.Workers, min(max(m.cores/coresPerWorker, 1), mostWorkers))
+	s.BufferLimit = cmp.Or(s.BufferLimit, settings.Size(min(max(half, minGatewayBuffers), gateway.DefaultBufferBytes)))
+	s.MaxConnections = cmp.Or(s.MaxConnections, int(min(max(half/busyConnectionBytes, fewestConnections), node.DefaultMaxConnections)))
 }
 
 // size fills in the settings whose defaults depend on this node's share of the machine.

@@ -219,3 +219,16 @@ func TestANodesLife(t *testing.T) {
 		t.Errorf("the log lacks the fault or holds a secret:\n%s", text)
 	}
 }
+
+func TestAGatewaysDefaultsFitItsMemory(t *testing.T) {
+	for memory, want := range map[int64][2]int64{100 << 20: {64 << 20, 1024}, 256 << 20: {64 << 20, 4096}, 640 << 20: {256 << 20, 16000}, 64 << 30: {512 << 20, 16000}} {
+		var s GatewaySettings
+		if s.size(machine{cores: 1, memory: memory}); [2]int64{int64(s.BufferLimit), int64(s.MaxConnections)} != want {
+			t.Errorf("in %d MiB it has %s for %d connections", memory>>20, s.BufferLimit, s.MaxConnections)
+		}
+	}
+	set := GatewaySettings{BufferLimit: 1 << 30, MaxConnections: 7}
+	if set.size(machine{cores: 1, memory: 256 << 20}); set.BufferLimit != 1<<30 || set.MaxConnections != 7 {
+		t.Errorf("its settings became %s and %d", set.BufferLimit, set.MaxConnections)
+	}
+}
