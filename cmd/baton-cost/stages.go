@@ -31,7 +31,7 @@ var nodeStages = []stage{
 	newStage("record, log and frame", `\(\*Txn\)\.(Prepare|endWrite)|\(\*Lane\)\.(Append|EndRound|StartRound)`),
 	newStage("parsing", `\(\*Parser\)|\.parseGroup|tagged\.Parse|\.cutHeader`),
 	newStage("prefetching", `partition\.Prepare|\(\*lookahead\)|\.foresee|\.[wW]arm[A-Z]`),
-	newStage("answers and gates", `\.queueAnswer|\(\*(Link|Executor)\)\.(Release|Hold)|\.endRead|\(\*session\)\.answer`),
+	newStage("answers and gates", `\.(queue|add)Answer|\.(sheafFor|bind)$|\(\*(Link|Executor)\)\.(Release|Hold)|\.endRead|\(\*session\)\.answer`),
 	newStage("dispatch and checks", `/front/`),
 	newStage("event loop and the rest", ``),
 }

@@ -93,6 +93,8 @@ type Env struct {
 	// Counts returns the homes' replies to a partition's mail, if this node has posted it lately.
 	Counts      func(record.PartitionID, partition.Receipt) []byte
 	HomeReplies HomeReplies
+	// GeneralWay has plain commands and their answers treated as any others are. Tests compare the two ways.
+	GeneralWay bool
 
 	Blocked atomic.Int64 // pops that are waiting, those of links included
 	Shut    atomic.Bool  // every partition's commands are refused, whatever its copy says

@@ -7,6 +7,7 @@ import (
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/invariant"
+	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/replica/partition"
 )
 
@@ -128,15 +129,21 @@ type Latencies struct {
 
 // Add counts a reply whose command ran at since.
 func (l *Latencies) Add(w *Worker, since, now host.Instant, write bool) {
+	if write {
+		l.AddMany(w, since, now, 0, 1)
+	} else {
+		l.AddMany(w, since, now, 1, 0)
+	}
+}
+
+// AddMany counts several.
+func (l *Latencies) AddMany(w *Worker, since, now host.Instant, reads, writes int) {
 	if since != l.since {
 		l.Flush(w, now)
 		l.since = since
 	}
-	if write {
-		l.writes++
-	} else {
-		l.reads++
-	}
+	l.reads += reads
+	l.writes += writes
 }
 
 // Flush ends a series of Adds.
@@ -156,7 +163,7 @@ func (x *Executor) Waits(h *HeldReply, v partition.Verdict, now host.Instant) bo
 }
 
 // Waits is the same for a reply that has been held since some time, and is polled by a task.
-func Waits(task interface{ RunBy(host.Instant) }, since host.Instant, v partition.Verdict, now host.Instant) bool {
+func Waits(task *loop.Task, since host.Instant, v partition.Verdict, now host.Instant) bool {
 	deadline := since.Add(partition.Deadline)
 	if v.Outcome != partition.Wait || now >= deadline {
 		return false

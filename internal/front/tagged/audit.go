@@ -1,6 +1,8 @@
 package tagged
 
 import (
+	"slices"
+
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/platform/invariant"
@@ -24,7 +26,7 @@ func (u *audit) run(ln *Link) {
 	if !invariant.Checked || ln.closed || !u.pace.Due() {
 		return
 	}
-	requests, bytes := u.looseRequests, u.looseBytes
+	requests, bytes := u.looseRequests+u.checkSheaves(ln), u.looseBytes+ln.sheaved
 	for tr := range ln.tracks.all {
 		requests += u.checkAnswers(tr)
 		bytes += tr.answerBytes
@@ -37,9 +39,30 @@ func (u *audit) run(ln *Link) {
 	invariant.Equal("the size of a link's requests and answers", ln.Bytes, bytes)
 }
 
+// checkSheaves returns how many answers they hold.
+func (u *audit) checkSheaves(ln *Link) (answers int) {
+	invariant.Must(!ln.anyOpen, "a turn leaves no sheaf open")
+	bytes := 0
+	for _, l := range ln.busyLines {
+		for _, s := range slices.Concat(l.calls, l.syncs) {
+			answers, bytes = answers+len(s.notes), bytes+len(s.buf)
+			for _, n := range s.notes {
+				u.pace.Step()
+				tr := n.track
+				invariant.Must(tr.line == l && tr.inSheaf() && tr.place >= s.place, "a track's last sheaf is given last")
+			}
+		}
+	}
+	invariant.Equal("the size of a link's sheaves", ln.sheaved, bytes)
+	return answers
+}
+
 // checkAnswers returns how many the track holds.
 func (u *audit) checkAnswers(tr *track) (answers int) {
 	u.pace.Step()
+	if tr.first != nil && tr.inSheaf() {
+		invariant.Must(slices.Contains(tr.sheaf.waiting, tr), "a sheaf wakes the answers that are behind it")
+	}
 	bytes := 0
 	for a := tr.first; a != nil; a = a.next {
 		u.pace.Step()

@@ -46,6 +46,12 @@ func (n *node) request(w *bell) *partition.Request {
 }
 
 func (n *node) command(writes bool) *reply {
+	r := n.unstamped(writes)
+	r.gate.Stamp(n.cluster.now)
+	return r
+}
+
+func (n *node) unstamped(writes bool) *reply {
 	k := n.cluster
 	r, txn := &reply{cluster: k, atLeast: slices.Max(append(k.escaped, 0))}, new(partition.Txn)
 	if r.verdict = n.Begin(txn, 0, classOf(writes), n.request(&r.bell)); r.verdict.Outcome != partition.Go {
@@ -57,7 +63,6 @@ func (n *node) command(writes bool) *reply {
 	}
 	r.value, _ = strconv.Atoi(string(txn.Tx.Get(key).Bytes()))
 	want(k, "commit", txn.Commit(false, &r.gate), nil)
-	r.gate.Stamp(k.now)
 	return r
 }
 

@@ -72,6 +72,7 @@ func newShape(r *run) shape {
 		ambushOdds: pick(r, 0, 4, 16, 64), drifts: r.oneIn(3), faultsWhileFresh: r.oneIn(10),
 		ballast: r.oneIn(4), siege: r.oneIn(4), disaster: r.oneIn(16),
 	}
+	s.node.GeneralWay = r.seed%4 == 2
 	s.node.BudgetIsDefault = r.oneIn(3)
 	if s.ballast {
 		s.node.JournalBytes = max(s.node.JournalBytes, ballastJournalBytes)

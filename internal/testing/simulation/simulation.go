@@ -115,6 +115,7 @@ func Run(family Family, seed uint64, trace io.Writer) Result {
 
 // run is what the families share.
 type run struct {
+	seed      uint64
 	world     *simhost.World
 	rand      *rand.Rand
 	trace     io.Writer
@@ -124,7 +125,7 @@ type run struct {
 
 func newRun(seed uint64, trace io.Writer) *run {
 	w := simhost.NewWorld(seed)
-	return &run{world: w, rand: w.Rand(), trace: trace, counts: Counts{}}
+	return &run{seed: seed, world: w, rand: w.Rand(), trace: trace, counts: Counts{}}
 }
 
 // inTurn takes steps until one fails.
