@@ -91,6 +91,7 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 func (c collector) collectTraffic(e emitter) {
 	const lookups, network = "Keys that reads looked up.", "Bytes from and to clients."
 	t := c.server.Traffic()
+	counter(e, "short_way_calls_total", "Calls of commands that were plain enough to take the short way.", t.Short)
 	for _, calls := range t.Commands {
 		counter(e, "calls_total", "Calls of each command.", calls.Count, "command", calls.Name)
 		e.value(prometheus.CounterValue, "call_seconds_total", "Time spent running each command, estimated from samples.", calls.Time.Seconds(), []string{"command", calls.Name})

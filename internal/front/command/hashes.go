@@ -108,9 +108,11 @@ func hexists(c *Call) {
 
 func hget(c *Call) {
 	if v, ok := c.hashFields(c.Args[2:]); ok {
-		c.bulkOrNull(v.Get(c.Args[2]))
+		showField(c, v)
 	}
 }
+
+func showField(c *Call, v store.Value) { c.bulkOrNull(v.Get(c.Args[2])) }
 
 func hmget(c *Call) {
 	v, ok := c.hashFields(c.Args[2:])
@@ -138,16 +140,20 @@ func hkeys(c *Call)   { c.listFields(true, false) }
 func hvals(c *Call)   { c.listFields(false, true) }
 
 func (c *Call) listFields(names, values bool) {
-	v, n, ok := c.peek(record.Hash)
-	if !ok {
-		return
+	if v, n, ok := c.peek(record.Hash); ok {
+		c.showFields(v, n, c.Tx.DueFields(v, n), names, values)
 	}
+}
+
+func showHash(c *Call, v store.Value) { c.showFields(v, v.Len(), store.DueFields{}, true, true) }
+
+// showFields lists the n fields that are not due.
+func (c *Call) showFields(v store.Value, n int, due store.DueFields, names, values bool) {
 	if names && values {
 		c.Out.Map(n)
 	} else {
 		c.Out.Array(n)
 	}
-	due := c.Tx.DueFields(v, n)
 	for it := range v.All() {
 		if due.Has(it.Name) {
 			continue

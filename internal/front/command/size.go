@@ -26,6 +26,9 @@ func (s *Spec) sizeOf(c *Call) int {
 // Turn is what a job has used of an event loop's time. Its zero value is ready.
 type Turn struct{ size int }
 
+// ShortTurn returns one that admits only so much as makes a reply of 32 KiB or less.
+func ShortTurn() Turn { return Turn{size: heavySize - 32<<10/bytesPerMember} }
+
 // Admits reports whether the job can also run a command there, after so many bytes of replies and changes.
 func (t *Turn) Admits(s *Spec, c *Call, bytes int) bool {
 	if s.Scope != Keyed && s.size == nil {

@@ -53,8 +53,9 @@ type Spec struct {
 	arity           int // arguments, the name included; -n means at least n
 	keys            keySpec
 	size            func(*Call) int // about how many members Run would touch; nil for a few
-	searches        bool            // it may stop far short of its size, and then sets Call.unvisited
-	inDatabase      *Spec           // what stands in for it in a database above 0, if anything
+	glance          glance
+	searches        bool  // it may stop far short of its size, and then sets Call.unvisited
+	inDatabase      *Spec // what stands in for it in a database above 0, if anything
 	parsePop        func(*Call) (Pop, bool)
 	blocking        *blockingForm // nil unless it blocks with some arguments only
 	subcommands     []*Spec

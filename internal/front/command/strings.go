@@ -17,9 +17,11 @@ func (c *Call) str() (store.Value, bool) { return c.lookup(c.Args[1], record.Str
 
 func get(c *Call) {
 	if v, ok := c.str(); ok {
-		c.bulkOrNull(v.Bytes(), v.Exists())
+		showString(c, v)
 	}
 }
+
+func showString(c *Call, v store.Value) { c.bulkOrNull(v.Bytes(), v.Exists()) }
 
 func getDel(c *Call) {
 	if v, ok := c.str(); ok {

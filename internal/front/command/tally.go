@@ -8,14 +8,15 @@ import (
 
 // Tally counts one worker's traffic. Only that worker may call Called, Looked, Took and Publish.
 type Tally struct {
-	hits, misses uint64 // since Publish
-	counts       stats.Counters
+	hits, misses, short uint64 // since Publish
+	counts              stats.Counters
 }
 
 // The places of a Tally's counts. Each command's calls and nanoseconds follow them.
 const (
 	hitsAt = iota
 	missesAt
+	shortAt
 	bytesInAt
 	bytesOutAt
 	commandsAt
@@ -30,6 +31,22 @@ func (s *Spec) timeAt() int  { return s.callsAt() + 1 }
 // Called counts one call of a command.
 func (t *Tally) Called(s *Spec) { t.counts.Add(s.callsAt(), 1) }
 
+// CalledShort is Called for one that has taken the short way.
+func (t *Tally) CalledShort(s *Spec) {
+	t.Called(s)
+	t.short++
+}
+
+// Glanced is CalledShort and Looked, for a read of one key.
+func (t *Tally) Glanced(s *Spec, found bool) {
+	t.CalledShort(s)
+	if found {
+		t.hits++
+	} else {
+		t.misses++
+	}
+}
+
 // Looked counts the keys that reads found, and those that they did not.
 func (t *Tally) Looked(hits, misses uint32) {
 	t.hits += uint64(hits)
@@ -43,7 +60,8 @@ func (t *Tally) Took(s *Spec, d time.Duration) { t.counts.Add(s.timeAt(), uint64
 func (t *Tally) Publish() {
 	t.counts.AddNow(hitsAt, t.hits)
 	t.counts.AddNow(missesAt, t.misses)
-	t.hits, t.misses = 0, 0
+	t.counts.AddNow(shortAt, t.short)
+	t.hits, t.misses, t.short = 0, 0, 0
 	t.counts.Publish()
 }
 
@@ -57,6 +75,7 @@ func (t *Tally) Sent(bytes int) { t.counts.AddNow(bytesOutAt, uint64(bytes)) }
 type Traffic struct {
 	Hits, Misses      uint64
 	BytesIn, BytesOut uint64
+	Short             uint64  // the calls that took the short way
 	Commands          []Calls // those that have been called, in the table's order
 }
 
@@ -75,7 +94,7 @@ func AddUp[W interface{ Tally() *Tally }](workers []W) Traffic {
 		}
 		return n
 	}
-	t := Traffic{Hits: sum(hitsAt), Misses: sum(missesAt), BytesIn: sum(bytesInAt), BytesOut: sum(bytesOutAt)}
+	t := Traffic{Hits: sum(hitsAt), Misses: sum(missesAt), Short: sum(shortAt), BytesIn: sum(bytesInAt), BytesOut: sum(bytesOutAt)}
 	for _, s := range All() {
 		if n := sum(s.callsAt()); n > 0 {
 			t.Commands = append(t.Commands, Calls{s.Name, n, time.Duration(sum(s.timeAt()))})

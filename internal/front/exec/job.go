@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/pubsub"
@@ -60,6 +61,7 @@ type Job struct {
 	Declared map[string]bool // if it is not nil, the keys that its scripts may use, whatever their slots
 	starts   []int           // see Runner; nil unless they are wanted
 	brief    bool            // its scripts run under the partition's lock
+	short    bool            // it is on the short way (plain.go)
 	dueKeys  [][]byte        // of hashes with more due fields than an earlier run had patience for
 	// found has the scripts that a transaction names, by their hashes.
 	found map[string]*script.Script
@@ -71,6 +73,11 @@ func (j *Job) Fail(text string) { j.Failure, j.Steps, j.Watches = text, nil, nil
 // Writes reports whether any of the job's commands may change data.
 func (j *Job) Writes() bool {
 	return slices.ContainsFunc(j.Steps, func(st Step) bool { return st.Spec.Write })
+}
+
+// isWide reports whether the job may touch other slots than its own.
+func (j *Job) isWide() bool {
+	return j.Slot >= partmap.Slots && (len(j.Steps) != 1 || j.Exec || !j.Steps[0].Spec.OneKey())
 }
 
 func (j *Job) scripts() (n int) {
@@ -235,12 +242,16 @@ func (j *Job) runSteps(call *command.Call, t *partition.Txn, steps int) error {
 		steps = min(steps, quickScripts*steps/max(j.scripts(), 1))
 	}
 	var turn command.Turn
+	if j.short {
+		turn = command.ShortTurn()
+	}
 	made := 0 // bytes of replies and changes so far
 	if j.Exec {
 		call.Client.Restore(j.Access)
 		call.Out.Array(len(j.Steps))
 	}
-	for _, st := range j.Steps {
+	for i := range j.Steps {
+		st := &j.Steps[i]
 		if j.starts != nil {
 			_, count := t.Tx.Changes()
 			j.starts = append(j.starts, count)

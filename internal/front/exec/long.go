@@ -16,7 +16,6 @@ import (
 	"errors"
 	"time"
 
-	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
@@ -43,7 +42,7 @@ func (o *offer) accept(work func(*scheduler.Job)) { o.work = work }
 func (x *Executor) begin(t *partition.Txn, c *partition.Copy, j *Job, class admit.Class, plain bool) partition.Verdict {
 	r := x.Request
 	r.Borrows, r.Overdue = !plain, x.Op.Since != 0 && r.Now.Sub(x.Op.Since) >= overdueTime
-	r.Wide = j.Slot >= partmap.Slots && (len(j.Steps) != 1 || j.Exec || !j.Steps[0].Spec.OneKey())
+	r.Wide = j.isWide()
 	r.Shared, r.Yields = j.Numbered != nil, x.yieldOf(j, class)
 	switch o := x.offer; {
 	case !x.Op.Slow:

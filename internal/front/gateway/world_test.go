@@ -39,6 +39,7 @@ type world struct {
 	level    format.Level // at which its cluster begins
 	alone    bool         // its nodes join nobody
 
+	generalWay     bool          // for the nodes that start from now on
 	historyBudget  int64         // of the nodes that start from now on
 	allowanceBytes int64         // likewise
 	dawdle         time.Duration // for which a node's next random number takes
@@ -106,7 +107,7 @@ func (w *world) start(i int) {
 		Join:    []string{fmt.Sprint("n", (i+1)%3, ":8000"), fmt.Sprint("n", (i+2)%3, ":8000")},
 		Version: "test", Users: w.config.Users, Log: slog.New(slog.DiscardHandler), Arena: arena, Workers: 1, MaxConnections: 100,
 		MemoryLimit: 1 << 30, JournalBytes: 16 << 20, HistoryBudget: w.historyBudget, FailureTimeout: node.DefaultFailureTimeout, RebuildAfter: time.Hour,
-		AllowanceBytes: w.allowanceBytes,
+		AllowanceBytes: w.allowanceBytes, GeneralWay: w.generalWay,
 	}
 	if w.nodes[i] = nil; w.alone {
 		config.Join = nil

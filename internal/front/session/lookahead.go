@@ -18,9 +18,10 @@ const replyBytes = 256
 
 // request has been parsed, and is still in the input.
 type request struct {
-	args [][]byte
-	size int
-	spec *command.Spec // nil if there are no arguments, or they are no command's
+	args   [][]byte
+	size   int
+	spec   *command.Spec // nil if there are no arguments, or they are no command's
+	errand partition.Errand
 }
 
 // group is the requests at the start of a session's input. It lasts until the socket is next read.
@@ -73,7 +74,7 @@ func (s *session) parseGroup(most int) error {
 
 // lookahead asks for the memory that some groups will need. It only guesses: each request is checked when its turn comes.
 type lookahead struct {
-	visits []partition.Visit
+	errands []*partition.Errand
 }
 
 // add notes a session's group.
@@ -87,24 +88,24 @@ func (la *lookahead) add(s *session) {
 	first := partmap.FirstSlot(s.Client.Database())
 	for i := range requests {
 		r := &requests[i]
-		v := partition.Visit{Key: r.spec.FirstKey(r.args)}
-		if v.Key == nil {
+		e := &r.errand
+		if e.Key = r.spec.FirstKey(r.args); e.Key == nil {
 			continue
 		}
-		if v.Copy, _ = k.Copies.Find(k.Env.Settings.PartitionOf(first + resp.Slot(v.Key))); v.Copy == nil {
+		if e.Copy, _ = k.Copies.Find(k.Env.Settings.PartitionOf(first + resp.Slot(e.Key))); e.Copy == nil {
 			continue
 		}
-		if r.spec.Write || r.spec.Scope == command.Script {
-			v.Bytes = r.size + partition.RecordOverheadBytes
+		if r.spec.Write {
+			e.Bytes = r.size
 		}
-		v.Prefetch()
-		la.visits = append(la.visits, v)
+		e.Prefetch()
+		la.errands = append(la.errands, e)
 	}
 }
 
 // prepare asks for the memory of all that has been added.
 func (la *lookahead) prepare() {
-	partition.Prepare(la.visits)
-	clear(la.visits)
-	la.visits = la.visits[:0]
+	partition.LookAhead(la.errands)
+	clear(la.errands)
+	la.errands = la.errands[:0]
 }

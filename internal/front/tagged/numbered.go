@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"example.com/baton/internal/front/auth"
+	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/replica/partition"
@@ -14,7 +15,7 @@ import (
 // open gives the link's user a new id.
 func (tr *track) open() (done bool) {
 	open := tr.copy.OpenID
-	if tr.harmless() {
+	if isHarmless(tr.Client) {
 		open = tr.copy.OpenHarmlessID
 	}
 	id, g, v := open(tr.link.user, tr.Host.Random(), &tr.Request)
@@ -27,14 +28,14 @@ func (tr *track) open() (done bool) {
 	return true
 }
 
-// harmless reports whether the link's user can change nothing. An administrator can flush.
-func (tr *track) harmless() bool { return tr.Client.Rights&^(auth.Read|auth.Streams) == 0 }
+// isHarmless reports whether a link's user can change nothing. An administrator can flush.
+func isHarmless(cl *command.Client) bool { return cl.Rights&^(auth.Read|auth.Streams) == 0 }
 
 // number makes a job the write that the track's header names.
 func (tr *track) number(j *exec.Job) {
 	h := &tr.header
 	tr.numbered = partition.Numbered{User: tr.link.user, ID: record.RequestID(h.ID), Number: h.Number, Floor: h.Floor}
-	tr.numbered.Harmless, tr.numbered.Empty = tr.harmless(), len(j.Steps) == 0 && !j.Exec && j.Failure == ""
+	tr.numbered.Harmless, tr.numbered.Empty = isHarmless(tr.Client), len(j.Steps) == 0 && !j.Exec && j.Failure == ""
 	tr.numbered.Counts = j.Mails && j.Exec && slices.ContainsFunc(j.Steps, func(st exec.Step) bool { return st.Spec.Publishes() })
 	if j.Owed = h.Verb == once.Post; h.Verb == once.Peek {
 		j.Unlogged = &tr.unlogged

@@ -8,26 +8,43 @@ import (
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/prefetch"
+	"example.com/baton/internal/replica/keeper"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
 
+// GroupSize is how many requests a Reader takes at once.
+const GroupSize = 2 * partition.GroupSize
+
 // Reader takes a link's reads and writes straight from its input, a group at a time: it parses them all, asks for the
-// memory that they will need, and then runs them. They pass none of a direct client's checks.
+// memory that they will need, and then runs them, most by the short way (plain.go).
 //
 // It stops at anything else: a rarer verb, an untagged command, or a request that is long, incomplete or malformed. The
 // link's session takes that one. A worker's links share one Reader.
 type Reader struct {
-	parser   resp.Parser
-	requests []request
-	visits   []partition.Visit
+	requests [GroupSize]request
+	args     [16 * GroupSize][]byte
+	usedArgs int
+	errands  []*partition.Errand
+
+	plain    exec.Plain
+	out      resp.Writer
+	steps    []exec.Step
+	numbered partition.Numbered
 }
 
 // request has been parsed, and is still in the input.
 type request struct {
 	once.Header
-	args [][]byte
-	size int
+	tag   []byte   // in digits
+	args  [][]byte // that follow the header
+	size  int
+	track *track // or nil
+	// spec is that of its command, or of the first after MULTI. It is nil unless that is plain, and has a key and a track.
+	spec *command.Spec
+	// alone says that it has just that command.
+	alone  bool
+	errand partition.Errand
 }
 
 // writeSpec stands for all the verbs that a Reader takes, which need the same rights.
@@ -35,71 +52,98 @@ var writeSpec, _ = command.Lookup(append([][]byte{[]byte(once.Write.String())}, 
 
 // Read runs up to so many requests from the start of a link's input, and says how many it took, and how many bytes.
 func (rd *Reader) Read(ln *Link, in []byte, most int) (requests, bytes int) {
-	defer rd.drop()
-	rd.parse(ln, in[:min(len(in), exec.SmallBytes)], most)
-	if len(rd.requests) == 0 || ln.x.Client.Admit(writeSpec, nil) != "" {
-		return 0, 0
+	group := rd.parse(ln, in[:min(len(in), exec.SmallBytes)], most)
+	if len(group) > 0 && ln.x.Client.Admit(writeSpec, nil) == "" {
+		partition.LookAhead(rd.errands)
+		requests, bytes = rd.run(ln, group)
 	}
-	partition.Prepare(rd.visits)
-	for ; requests < len(rd.requests) && ln.HasRoom() && ln.conn.TakesAnswers(); requests++ {
-		r := &rd.requests[requests]
-		ln.Submit(&r.Header, r.args)
-		bytes += r.size
+	clear(rd.args[:rd.usedArgs]) // which would pin the input
+	for i := range min(len(group)+1, GroupSize) {
+		r := &rd.requests[i]
+		r.tag, r.track, r.errand.Key = nil, nil, nil
 	}
+	rd.usedArgs, rd.errands = 0, rd.errands[:0]
 	return requests, bytes
 }
 
-// drop lets go of the input.
-func (rd *Reader) drop() {
-	_, _, _ = rd.parser.Parse(nil)
-	clear(rd.requests)
-	clear(rd.visits)
-	rd.requests, rd.visits = rd.requests[:0], rd.visits[:0]
-}
-
-func (rd *Reader) parse(ln *Link, in []byte, most int) {
-	partitions := ln.x.Env.Keeper().Copies.Partitions()
-	for rd.parser.Limits = resp.Default; len(rd.requests) < most; {
-		var r request
-		r.args, r.size = rd.parser.ParseNext(in)
-		if len(r.args) == 0 || !r.cutHeader() || r.Partition >= partitions {
-			return
+func (rd *Reader) run(ln *Link, group []request) (requests, bytes int) {
+	ln.mindClient()
+	ln.mindCalm()
+	short := rd.plain.Open(ln.x, &rd.out) && !ln.conn.Revoked()
+	for ; requests < len(group); requests++ {
+		r := &group[requests]
+		if bytes += r.size; short && r.spec != nil && rd.runShort(r) {
+			continue
 		}
-		rd.requests, in = append(rd.requests, r), in[r.size:]
-		rd.foresee(ln, &r)
-	}
-}
-
-// cutHeader reports whether the request is one for a Reader.
-func (r *request) cutHeader() (ok bool) {
-	for _, r.Verb = range [...]once.Verb{once.Read, once.Write, once.Peek, once.Mail} {
-		if string(r.args[0]) == r.String() {
-			r.args, ok = r.Cut(r.args)
-			return ok && wellFormed(r.Verb, r.args)
+		if ln.Submit(&r.Header, r.args); !ln.HasRoom() || !ln.conn.TakesAnswers() {
+			requests++
+			break
 		}
 	}
-	return false
+	rd.plain.Close()
+	return requests, bytes
 }
 
-// foresee notes the memory that a request's first command will need.
-func (rd *Reader) foresee(ln *Link, r *request) {
-	tr := ln.tracks.find(record.PartitionID(r.Partition))
-	words, rest, ok := once.CutCommand(r.args)
-	if len(rest) > 0 { // it is MULTI
-		words, _, ok = once.CutCommand(rest)
+func (rd *Reader) parse(ln *Link, in []byte, most int) (group []request) {
+	k := ln.x.Env.Keeper()
+	for i := range most {
+		r := &rd.requests[i]
+		if !rd.cut(r, in) || r.Partition >= k.Copies.Partitions() || !r.findCommand() {
+			return rd.requests[:i]
+		}
+		in = in[r.size:]
+		rd.foresee(ln, k, r)
 	}
-	if tr == nil || !ok {
+	return rd.requests[:most]
+}
+
+// cut reports whether the input starts with a whole request for a Reader.
+func (rd *Reader) cut(r *request, in []byte) bool {
+	var count, at int
+	if r.tag, count, at = r.CutShort(in); at == 0 || count < 2 || rd.usedArgs+count > len(rd.args) {
+		return false
+	}
+	r.args = rd.args[rd.usedArgs:][:count:count]
+	rd.usedArgs += count
+	r.size = resp.CutShortStrings(in, at, r.args)
+	return r.size != 0
+}
+
+// findCommand sets the request's spec and key, and reports whether it is well formed.
+func (r *request) findCommand() bool {
+	words := r.args[1:]
+	r.alone = len(r.args[0]) == 1 && len(words) <= 9 && int(r.args[0][0]-'0') == len(words) // as nearly all are
+	if !r.alone {
+		if !wellFormed(r.Verb, r.args) {
+			return false
+		}
+		var rest [][]byte
+		if words, rest, _ = once.CutCommand(r.args); len(rest) > 0 {
+			words, _, _ = once.CutCommand(rest)
+		}
+		r.alone = len(rest) == 0
+	}
+	r.spec, _ = command.Lookup(words)
+	if r.errand.Key = r.spec.FirstKey(words); r.errand.Key == nil || !exec.IsPlain(r.spec) {
+		r.spec = nil
+	}
+	return true
+}
+
+// foresee starts to ask for the memory that a request will need.
+func (rd *Reader) foresee(ln *Link, k *keeper.Keeper, r *request) {
+	p, e := record.PartitionID(r.Partition), &r.errand
+	if r.track = ln.tracks.find(p); r.track == nil || r.spec == nil {
+		r.spec = nil
 		return
 	}
-	spec, _ := command.Lookup(words)
-	v := partition.Visit{Key: spec.FirstKey(words), ID: record.RequestID(r.ID)}
-	if v.Copy, _ = ln.x.Env.Keeper().Copies.Find(record.PartitionID(r.Partition)); v.Key == nil {
-		return
+	e.Copy, _ = k.Copies.Find(p) // and not the track's, which may be far from the cache
+	e.Lookahead.Reset()
+	e.ID, e.Bytes, e.Shares = record.RequestID(r.ID), 0, r.Verb == once.Read && r.alone && r.spec.Glances()
+	if r.Verb != once.Read {
+		e.Bytes = r.size
 	}
-	if v.ID != 0 {
-		v.Bytes = r.size + partition.RecordOverheadBytes
-	}
-	v.Prefetch()
-	prefetch.Write(tr, int(unsafe.Sizeof(*tr)))
-	rd.visits = append(rd.visits, v)
+	e.Prefetch()
+	prefetch.Write(r.track, int(unsafe.Offsetof(r.track.wake)))
+	rd.errands = append(rd.errands, e)
 }

@@ -162,13 +162,16 @@ func (ln *Link) openSheaf(l *line, at level) *sheaf {
 }
 
 // bind takes the answer that has just been appended to a sheaf from sheafFor, at start.
-func (tr *track) bind(s *sheaf, start int, a *partition.Awaited, since host.Instant) {
+func (tr *track) bind(s *sheaf, start int, a *partition.Awaited, write bool, since host.Instant) {
 	ln, size := tr.link, len(s.buf)-start
 	s.gate.Add(a)
 	s.notes, s.since = append(s.notes, note{a.Stub, tr}), min(s.since, since)
 	tr.sheaf, tr.place = s, s.place
 	ln.sheaved += size
 	ln.Bytes += size
+	if write {
+		s.writes++
+	}
 }
 
 // addToSheaf reports whether it could put an answer there, which is the first that the track has outside them.
@@ -184,10 +187,7 @@ func (tr *track) addToSheaf(a *once.Answer, g *partition.Gate, write bool, since
 	}
 	start := len(s.buf)
 	s.buf = a.Append(s.buf)
-	if write {
-		s.writes++
-	}
-	tr.bind(s, start, &awaited, since)
+	tr.bind(s, start, &awaited, write, since)
 	return true
 }
 

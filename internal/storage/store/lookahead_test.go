@@ -6,8 +6,7 @@ import (
 )
 
 // Other commands run between a lookahead's steps, so each step may meet a table that has grown, shrunk or gone.
-func TestLookaheadEndsWhateverHappensBetweenItsSteps(t *testing.T) {
-	const mostSteps = 5
+func TestLookaheadFindsItsKeyWhateverHappensBetweenItsSteps(t *testing.T) {
 	a := NewArena()
 	defer a.Close()
 	s, key := New(a, 1), func(i int) []byte { return fmt.Append(nil, "key", i) }
@@ -21,17 +20,25 @@ func TestLookaheadEndsWhateverHappensBetweenItsSteps(t *testing.T) {
 			}
 		},
 	}
-	for plan := range 1 << (2 * mostSteps) {
-		var l Lookahead
-		for step, more := 0, true; more; step++ {
-			if step == mostSteps {
-				t.Fatalf("plan %d takes more than %d steps", plan, mostSteps)
-			}
+	var l Lookahead
+	steps := []func(){
+		func() { s.PrefetchSelf(true) },
+		func() { s.PrefetchDirectory(&l, key(0)); s.PrefetchUndo(&l) },
+		func() { s.PrefetchSegment(&l); s.PrefetchBlocks() },
+		func() { s.PrefetchSlots(&l) },
+		func() { s.PrefetchEntry(&l) },
+	}
+	for plan := range 1 << (2 * len(steps)) {
+		l.Reset()
+		for i, step := range steps {
 			s.Release(1)
 			tx := s.Begin(1, nil)
-			changes[plan>>(2*step)%len(changes)](tx)
+			changes[plan>>(2*i)%len(changes)](tx)
 			tx.Commit(1)
-			more = s.Prefetch(&l, step, key(0), true)
+			step()
+		}
+		if v, _ := s.Glance(key(0), &l, 1); v != s.Look(key(0)) {
+			t.Fatalf("plan %d finds another value", plan)
 		}
 	}
 }

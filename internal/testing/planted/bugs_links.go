@@ -59,4 +59,29 @@ var _ = area([]bug{
 		family: "pipelines", symptom: "a node answers a partition's requests in order|a track's last sheaf is given last",
 		edits: []edit{{"front/tagged/sheaves.go", "at = max(at, awaitsOldSync)", ""}},
 	},
+	{
+		name: "glance-at-an-unsaved-write", test: "testing/simulation.TestALinkShowsAWriteOnlyOnceEveryCopyHasSyncedIt",
+		family: "pipelines", symptom: "P6 linearizable",
+		edits: []edit{{"replica/partition/plain.go", "a.unsaved = m.Frame", ""}},
+	},
+	{
+		name: "glance-with-no-roll-call", test: "testing/simulation.TestALinksReadWaitsForEveryReplicasAnswer",
+		family: "pipelines", symptom: "P6 linearizable",
+		edits: []edit{{"replica/partition/plain.go", "&route[0], c.callRoll(route, lane)", "&route[0], nil"}},
+	},
+	{
+		name: "glance-at-a-due-key", test: "front/gateway.TestAGlanceShowsNothingThatIsDue",
+		odds:  unseen,
+		edits: []edit{{"storage/store/glance.go", "!isDue(v.deadline, nowMs) && ", ""}},
+	},
+	{
+		name: "plain-for-ever", test: "front/gateway.TestTheShortWayReturnsAfterATransactionAcrossPartitions",
+		family: "pipelines", symptom: "a copy that counts as plain is so|nil pointer",
+		edits: []edit{{"replica/partition/copy.go", "c.plain.is = false", ""}},
+	},
+	{
+		name: "short-way-ignores-limits", test: "front/gateway.TestTheShortWayKeepsALinkWithinItsRightsAndItsPartition",
+		odds:  unseen,
+		edits: []edit{{"front/tagged/plain.go", `if client.Readmit(r.spec, words) != "" {`, "if false {"}},
+	},
 })

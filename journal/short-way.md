@@ -1,0 +1,61 @@
+# A short way for plain commands
+
+## The problem
+
+An operation of the on-sale took 19,080 instructions over three nodes, by `scripts/cost`. The commands took 1,840 of those. The layers that only carry a request took 10,300: parsing, looking ahead, dispatch and gates.
+The profile was flat, and [two](link-path.md) [rounds](fewer-lines.md) of tuning had gained nothing. Every feature had put its test on every command: a `GET` ran 400 functions.
+
+Until then we had insisted on one path, with no fast twin. That was wrong. Tuning cannot remove a layer, but a second path can pass them all.
+
+## The roofline
+
+A study estimated the unavoidable work at 3,000 instructions, 19 cold cache lines, 0.5 KiB of sockets and 0.6 KiB of files, or 1.4 µs where the nodes took 8.2. A cache miss that is not overlapped cost as much as 1,500 instructions.
+
+## The design
+
+**Sheaves.** A link encodes each answer into a buffer for its turn and its route. That waits for a few frames, and for one counter that any disturbed active raises. If the counter moves, the sheaves dissolve into the old answers and gates, so failovers kept their code.
+
+**The plain flag.** One flag says that nothing rare is going on in a copy. `Copy.lock` clears it, so other code need not know of it. Test builds work it out afresh at each use.
+
+**The short way** runs the same steps in the same `Txn` as the general way, with no runner, operation or meter around them. Publishing, a long string and a script's need for memory all meet stand-ins, which have the job undone.
+So scripts and transactions take it too. `GET`, `HGET` and `HGETALL` are **glances**, which need no `Txn`, and share their replies' code with the commands.
+
+A quarter of the simulator's seeds force the general way, and a test compares the replies of the two.
+
+## What each part gains
+
+| Part | Instructions for an operation, over three nodes |
+|---|--:|
+| Before | 19,080 |
+| A reader for links, and sheaves | 17,970 |
+| The short way, with glances | 12,430 |
+
+## How it differs from the prototype
+
+The prototype is in [`patches/speed-prototypes-on-the-split.patch`](patches/speed-prototypes-on-the-split.patch).
+
+| The prototype | Here | Why |
+|---|---|---|
+| Prefetched with no lock | Each of five steps takes the lock | It raced with a thread that replaced the keys, and crashed a node. Publishing addresses atomically would not do, since a step reads slots that may have been unmapped. This costs about 300 instructions. |
+| Parsed through `unsafe`, past the end of the input, and took leading zeros | Plain slices; a test compares it with the full parser on damaged input | About 300 instructions. |
+| Two sheaves for a route and turn | Three | A read behind an earlier turn's write need not wait for this turn's sync. |
+| A track with answers of its own never got back to sheaves while it was busy | They move into sheaves once they wait only for frames | |
+| Leases, limited users, databases above 0, single copies and any earlier loan shut it | None does | |
+| Samples, scripts and transactions went the general way | They take the short way | At a light load, one command in eight is a sample. |
+| Moved the saved point without visiting followers | Does not | It had to know of `minCopies`, which changes without the lock. |
+| Sheaves had no deadline | They dissolve at it | Only a single answer can be refused. |
+
+One gateway test failed with the prototype's sheaves: `TestATransactionAcrossPartitionsOutwaitsDueFields`. Its transaction passes through no sheaf, and it still fails that way on e4f9a9eb, with the error of a bug that 84f2e49a has since fixed: a transaction was refused because its own expiries had slowed the saves.
+After that commit it passed with the same sheaves under 17 seeds. So we take it that they had only moved its schedule.
+
+## What did not pay
+
+These were tried on the prototype, and timed in pairs on the same cores.
+
+| Design | Result |
+|---|---|
+| A binary header on links | 120 instructions fewer, and 1.03 of the time |
+| A gateway that sends each partition to one worker | 0.95 to 1.01 of the time, with two workers |
+| Numbering a batch and not each write; a quicker hash; logs that index the frame's bytes | Not built: each was under 2% of the profile |
+
+We expected most from sharing the gate, but passing the layers gives many times as much. We also expected time to follow instructions, and it falls less.
