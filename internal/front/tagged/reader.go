@@ -138,7 +138,7 @@ func (rd *Reader) foresee(ln *Link, k *keeper.Keeper, r *request) {
 		return
 	}
 	e.Copy, _ = k.Copies.Find(p) // and not the track's, which may be far from the cache
-	e.Lookahead.Reset()
+	e.Reset()
 	e.ID, e.Bytes, e.Shares = record.RequestID(r.ID), 0, r.Verb == once.Read && r.alone && r.spec.Glances()
 	if r.Verb != once.Read {
 		e.Bytes = r.size
