@@ -30,7 +30,7 @@ const (
 // crowd is some connections and their load. Package load will not do for it: its connections await each batch's replies,
 // and it tries refused requests again.
 type crowd struct {
-	addr    string
+	addrs   []string // over which the connections are spread
 	conns   int
 	threads int
 	batch   int // commands that are sent together
@@ -82,8 +82,8 @@ func (t timeline) rate(from, until time.Duration) float64 {
 func offer(ctx context.Context, lasts time.Duration, crowds ...crowd) ([]timeline, error) {
 	lanes := make([][]*lane, len(crowds))
 	for i, c := range crowds {
-		for range c.threads {
-			l, err := newLane(c, lasts)
+		for thread := range c.threads {
+			l, err := newLane(c, thread, lasts)
 			if err != nil {
 				return nil, err
 			}
@@ -129,13 +129,13 @@ type lane struct {
 	err        error
 }
 
-func newLane(c crowd, lasts time.Duration) (_ *lane, err error) {
+func newLane(c crowd, thread int, lasts time.Duration) (_ *lane, err error) {
 	l := &lane{crowd: c, host: new(system.Host), lasts: lasts, timeline: newTimeline(lasts)}
 	if l.Loop, err = loop.New(l.host); err != nil {
 		return nil, err
 	}
-	for range c.conns / c.threads {
-		dialled, err := l.host.Dial(c.addr, 5*time.Second)
+	for i := range c.conns / c.threads {
+		dialled, err := l.host.Dial(c.addrs[(thread+i*c.threads)%len(c.addrs)], 5*time.Second)
 		if err != nil {
 			return nil, err
 		}

@@ -57,7 +57,8 @@ func (p *page) check(reply []byte, least int64) error {
 func spread(ctx context.Context, c crowd, addrs []string) (thousands float64, err error) {
 	var crowds []crowd
 	c.conns, c.threads = c.conns/len(addrs), max(c.threads/len(addrs), 1)
-	for _, c.addr = range addrs {
+	for _, addr := range addrs {
+		c.addrs = []string{addr}
 		crowds = append(crowds, c)
 	}
 	got, err := offer(ctx, warmup+measured, crowds...)

@@ -1,4 +1,4 @@
-// Package surge measures a gateway under more load than it or a partition can serve.
+// Package surge measures gateways under more load than they or a partition can serve.
 package surge
 
 import (
@@ -13,15 +13,18 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
 
 	"example.com/baton/benchmarks/rig"
+	"example.com/baton/changes"
 )
 
 var (
 	flags = pflag.NewFlagSet("surge", pflag.ContinueOnError)
 
 	pattern   = flags.String("cases", "", "regular expression for the cases: surge, singles, connections, neighbours, page, holds (default: all)")
-	firstCore = flags.Int("gateway-core", 20, "the first of four cores, one for each gateway")
+	firstCore = flags.Int("gateway-core", 20, "the first of the gateways' four cores")
+	crowds    = flags.IntSlice("gateways", []int{1, 16, 64}, "how many a surge goes through, in turn")
 	rounds    = flags.Int("rounds", 3, "runs of each version, in turn")
 	threads   = flags.Int("threads", 4, "that send a crowd's load")
 	pipelines = flags.Int("pipelines", 1000, "connections in a surge")
@@ -32,7 +35,7 @@ const warmup, measured = time.Second, 3 * time.Second
 
 // Command returns the benchmark.
 func Command() *cobra.Command {
-	return rig.Benchmark{Name: "surge", Short: "Overload a gateway, and one event behind it", Flags: flags, Nodes: 4, Valkey: true, Run: run}.Command()
+	return rig.Benchmark{Name: "surge", Short: "Overload gateways, and one event behind them", Flags: flags, Nodes: 4, Valkey: true, Run: run}.Command()
 }
 
 type figure struct {
@@ -40,11 +43,16 @@ type figure struct {
 	value float64
 }
 
-// gatewayCount is how many a trial is given.
-const gatewayCount = 4
+// gatewayCores are given to the gateways in turn, and surgeConsumers follow every change in a surge.
+const gatewayCores, surgeConsumers = 4, 2
 
-// A trial is given the gateways of a new cluster, or in place of each the primary of a Valkey.
-type trial func(ctx context.Context, gateways []string) ([]figure, error)
+type trial struct {
+	name                string
+	systems             []rig.System
+	gateways, consumers int
+	// measure is given the gateways of a new cluster, or in place of each the primary of a Valkey.
+	measure func(ctx context.Context, gateways []string) ([]figure, error)
+}
 
 func run(ctx context.Context, r *rig.Rig) error {
 	wanted, err := regexp.Compile(*pattern)
@@ -58,27 +66,27 @@ func run(ctx context.Context, r *rig.Rig) error {
 		titles = append(titles, s.Name)
 	}
 	rig.Header(titles...)
-	for _, c := range []struct {
-		name string
-		trial
-		systems []rig.System
-	}{
-		{"surge", surgeOf(16, "batches"), batons}, {"singles", surgeOf(1, "single commands"), batons}, {"connections", connections, batons},
-		{"neighbours", neighbours, batons}, {"page", hotPage, all}, {"holds", hotHolds, all},
-	} {
-		if wanted.MatchString(c.name) {
-			if err := c.compare(ctx, r, c.systems); err != nil {
-				return fmt.Errorf("%s: %w", c.name, err)
+	var trials []trial
+	for _, n := range *crowds {
+		trials = append(trials, trial{"surge", batons, n, surgeConsumers, surgeOf(16, "batches")},
+			trial{"singles", batons, n, surgeConsumers, surgeOf(1, "single commands")})
+	}
+	trials = append(trials, trial{"connections", batons, 1, 0, connections}, trial{"neighbours", batons, 2, 0, neighbours},
+		trial{"page", all, gatewayCores, 0, hotPage}, trial{"holds", all, gatewayCores, 0, hotHolds})
+	for _, t := range trials {
+		if wanted.MatchString(t.name) {
+			if err := t.compare(ctx, r); err != nil {
+				return fmt.Errorf("%s: %w", t.name, err)
 			}
 		}
 	}
 	return nil
 }
 
-func (t trial) compare(ctx context.Context, r *rig.Rig, systems []rig.System) error {
-	results := make([][][]figure, len(systems))
+func (t trial) compare(ctx context.Context, r *rig.Rig) error {
+	results := make([][][]figure, len(t.systems))
 	for range *rounds {
-		for i, s := range systems {
+		for i, s := range t.systems {
 			err := r.Run(ctx, s, func(c rig.Cluster) error {
 				figures, err := t.runOn(ctx, c)
 				results[i] = append(results[i], figures)
@@ -102,10 +110,10 @@ func (t trial) compare(ctx context.Context, r *rig.Rig, systems []rig.System) er
 
 func (t trial) runOn(ctx context.Context, c rig.Cluster) ([]figure, error) {
 	var addrs []string
-	for i := range gatewayCount {
+	for i := range t.gateways {
 		addr := c.Addrs()[0]
 		if b, ok := c.(rig.Baton); ok {
-			g, err := b.StartGateway(ctx, rig.Cores{First: *firstCore + i, Count: 1})
+			g, err := b.StartGateway(ctx, rig.Cores{First: *firstCore + i%gatewayCores, Count: 1})
 			if err != nil {
 				return nil, err
 			}
@@ -117,7 +125,30 @@ func (t trial) runOn(ctx context.Context, c rig.Cluster) ([]figure, error) {
 		}
 		addrs = append(addrs, addr)
 	}
-	return t(ctx, addrs)
+	following, stop := context.WithCancel(ctx)
+	var consumers errgroup.Group
+	for range t.consumers {
+		consumers.Go(func() error { return follow(following, c) })
+	}
+	figures, err := t.measure(ctx, addrs)
+	stop()
+	return figures, errors.Join(err, consumers.Wait())
+}
+
+// follow takes every change until it is cancelled.
+func follow(ctx context.Context, c rig.Cluster) error {
+	consumer, err := changes.Follow(ctx, changes.Config{Addrs: c.Addrs(), From: changes.Now})
+	if err != nil {
+		return err
+	}
+	defer consumer.Close()
+	for err == nil {
+		_, err = consumer.Poll(ctx)
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
 }
 
 // capacity returns what a crowd is served in a closed loop.
@@ -133,16 +164,16 @@ func steady(rate float64) func(time.Duration) float64 {
 	return func(time.Duration) float64 { return rate }
 }
 
-func surgeOf(batch int, name string) trial {
+func surgeOf(batch int, name string) func(context.Context, []string) ([]figure, error) {
 	return func(ctx context.Context, gateways []string) ([]figure, error) {
-		return surge(ctx, gateways[0], batch, name)
+		return surge(ctx, gateways, batch, name)
 	}
 }
 
 // surge offers 30% of the capacity, then a multiple of it, and then 30% again. The capacity is always that for batches of 16.
-func surge(ctx context.Context, gateway string, batch int, name string) ([]figure, error) {
+func surge(ctx context.Context, gateways []string, batch int, name string) ([]figure, error) {
 	const begins, ends, lasts = 2 * warmup, 2*warmup + measured, 15 * time.Second
-	c := crowd{addr: gateway, conns: *pipelines, threads: *threads, batch: 16, mix: browsing}
+	c := crowd{addrs: gateways, conns: *pipelines, threads: *threads, batch: 16, mix: browsing}
 	most, err := capacity(ctx, c)
 	if err != nil {
 		return nil, err
@@ -160,10 +191,10 @@ func surge(ctx context.Context, gateway string, batch int, name string) ([]figur
 	}
 	t := got[0]
 	return []figure{
-		{"Capacity, thousands a second", most / 1e3},
+		{fmt.Sprintf("Capacity through %d gateways, thousands a second", len(gateways)), most / 1e3},
 		{"Served in a surge of " + name + ", over that", t.rate(begins, ends) / most},
-		{"p99 of those, s", t.between(begins, ends).took.Latency().P99 / 1e3},
-		{"In doubt, thousands", float64(t.between(0, lasts).due[inDoubt]) / 1e3},
+		{"p99 of those after the first second, s", t.between(begins+time.Second, ends).took.Latency().P99 / 1e3},
+		{"In doubt", float64(t.between(0, lasts).due[inDoubt])},
 		{"Recovery, s", t.recovery(ends, t.between(warmup, begins-step).took.Latency().P99)},
 	}, nil
 }
@@ -181,7 +212,7 @@ func (t timeline) recovery(from time.Duration, usualMs float64) float64 {
 
 // connections compares few connections with many, each of which has one command under way.
 func connections(ctx context.Context, gateways []string) ([]figure, error) {
-	c := crowd{addr: gateways[0], conns: 512, threads: *threads, batch: 1, mix: browsing}
+	c := crowd{addrs: gateways[:1], conns: 512, threads: *threads, batch: 1, mix: browsing}
 	few, err := capacity(ctx, c)
 	if err != nil {
 		return nil, err
@@ -194,8 +225,8 @@ func connections(ctx context.Context, gateways []string) ([]figure, error) {
 // neighbours times the rest of an on-sale, while one event is offered twice the holds that it can serve.
 func neighbours(ctx context.Context, gateways []string) ([]figure, error) {
 	const lasts = warmup + measured
-	rest := crowd{addr: gateways[0], conns: 1000, threads: 1, batch: 1, mix: browsing, rate: steady(10_000)}
-	event := crowd{addr: gateways[0], conns: 64, threads: 1, batch: 16, mix: holding}
+	rest := crowd{addrs: gateways[:1], conns: 1000, threads: 1, batch: 1, mix: browsing, rate: steady(10_000)}
+	event := crowd{addrs: gateways[:1], conns: 64, threads: 1, batch: 16, mix: holding}
 	got, err := offer(ctx, lasts, rest)
 	if err != nil {
 		return nil, err
@@ -208,7 +239,7 @@ func neighbours(ctx context.Context, gateways []string) ([]figure, error) {
 	event.rate = steady(2 * most)
 	figures := []figure{{"Holds on one event, thousands a second", most / 1e3}, {"Others' p99 alone, ms", calm}}
 	for i, where := range []string{"the same gateway", "another gateway"} {
-		rest.addr = gateways[i]
+		rest.addrs = gateways[i : i+1]
 		if got, err = offer(ctx, lasts, rest, event); err != nil {
 			return nil, err
 		}

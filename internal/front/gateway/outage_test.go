@@ -79,3 +79,52 @@ func TestAWriteJustBehindAReadThatTimesOutIsNotLeftInDoubt(t *testing.T) {
 	w.pass(ms)
 	c.send("INCR a").expect("-UNAVAILABLE…", "-UNAVAILABLE…")
 }
+
+func TestAPartitionThatStaysOutHoldsUpNoSharedConnection(t *testing.T) {
+	atEachLevel(t, gateway.Config{}, func(w *world) {
+		healthy, active := w.keyApartFrom("a"), w.active("a")
+		c := w.dial().says("INCR a", ":1")
+		w.Cut(w.front, active)
+		c.failsOften("GET a")
+		w.takesAtMost(20*ms, func() {
+			c.says("GET a", "-UNAVAILABLE…", "INCR a", "-UNAVAILABLE…", "MSET a 0 "+healthy+" 7", "-UNAVAILABLE…",
+				"MGET a "+healthy, "-UNAVAILABLE…", incrBoth(healthy, "a"), "-UNAVAILABLE…", "INCR "+healthy, ":1")
+		})
+		w.HealAll()
+		w.pass(300 * ms)
+		c.says("INCR a", ":2")
+	})
+}
+
+func TestTransactionsThatNeedAPartitionWhichStaysOutAreRefusedAtOnce(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	c, both := w.dial(), "MGET a "+w.keyApartFrom("a")
+	c.says(both, "*[_ _]")
+	w.machines[0].Process().Kill()
+	w.machines[1].Process().Kill()
+	c.failsOften(both)
+	w.pass(200 * ms)
+	w.takesAtMost(20*ms, func() { c.says(both, "-UNAVAILABLE…") })
+}
+
+// failsOften sends a command several times, a moment apart, and expects each to time out.
+func (c *conn) failsOften(command string) {
+	c.w.t.Helper()
+	const times = 6
+	for range times {
+		c.send(command)
+		c.w.pass(20 * ms)
+	}
+	c.expect(slices.Repeat([]string{"-UNAVAILABLE…"}, times)...)
+}
+
+func TestALoneCallerIsServedAsSoonAsAnOutageEnds(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	c := w.dial().says("INCR a", ":1")
+	w.outage(func() { c.failsOften("GET a") })
+	active := w.active("a")
+	w.Cut(w.front, active)
+	c.says("GET a", "-UNAVAILABLE…")
+	w.After(300*ms, w.HealAll)
+	c.says("INCR a", ":2")
+}

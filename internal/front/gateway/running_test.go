@@ -8,7 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/testing/simhost"
 )
 
@@ -175,4 +178,18 @@ func failDuringALongScript(t *testing.T, fault func(*simhost.Process), at time.D
 		}
 	}
 	return doubts
+}
+
+func TestALongScriptThatKeepsBeingMovedIsRefused(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	first := slices.Index(w.machines, w.active("a"))
+	w.dawdleEach = 1500 * ms
+	c := w.dial().runLongScript(w.dawdleEach, "INCR {a}after")
+	for move := 1; move <= 8; move++ {
+		w.pass(700 * ms)
+		to := w.machines[(first+move)%len(w.machines)]
+		w.ask(admin.Request{Op: admin.OpMove, Partition: resp.Slot([]byte("a")) * partitions / partmap.Slots, Node: to.Name()})
+	}
+	w.takesAtMost(ms, func() { c.expect("-UNAVAILABLE…", ":1") })
+	c.says("GET {a}runs", "_")
 }

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -128,4 +129,39 @@ func TestAGatewayThatIsOnlyIdleAnswersAtItsTimeout(t *testing.T) {
 		m.Disk().Stall(time.Minute)
 	}
 	w.takesAtMost(gateway.DefaultTimeout+10*ms, func() { c.says("INCR a", "-UNKNOWN…") })
+}
+
+func TestAnOverloadedLinkThatGetsSlowerIsNotClosedAsSilent(t *testing.T) {
+	w := newWorld(t, gateway.Config{Timeout: 8 * time.Second})
+	active := w.active("a")
+	w.Slow(active, w.front, 700*ms, 0)
+	got := w.offer(slices.Repeat([]int{5}, 20))
+	w.pass(2 * time.Second)
+	w.Slow(active, w.front, 2500*ms, 0)
+	w.pass(3 * time.Second)
+	w.Slow(active, w.front, 0, 0)
+	if w.audit(got); w.Stats().LinksLost > 0 || len(got.of) != 1 {
+		t.Errorf("%d links were lost, and the replies are %v", w.Stats().LinksLost, got.of)
+	}
+}
+
+func TestAStarvedGatewayIsNotReady(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	front := w.front.Process()
+	w.Slow(w.active("a"), w.front, 50*ms, 0) // so that it always owes an answer
+	got := w.offer(slices.Repeat([]int{1}, 60))
+	w.pass(200 * ms)
+	w.ration(front, ms, time.Second, 1)
+	if w.pass(1100 * ms); w.ready() != nil {
+		t.Error("it is not ready after one pause")
+	}
+	w.pass(time.Second)
+	w.ration(front, 20*ms, 300*ms, 6)
+	if w.pass(6*320*ms + 10*ms); w.ready() == nil {
+		t.Error("it is ready while it starves")
+	}
+	if w.pass(2 * time.Second); w.ready() != nil {
+		t.Error("it is not ready once it runs again")
+	}
+	w.audit(got)
 }

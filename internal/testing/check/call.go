@@ -26,6 +26,8 @@ type notes struct {
 	Forwardable  bool // by a node, whatever its connection sent later
 	Run          int  // the name of the calls with which it may have been bundled, or 0
 	FollowsDoubt bool // so its gateway may have started it late
+	// FollowsSilence says that one of its partitions has served its connection nothing for a timeout.
+	FollowsSilence bool
 }
 
 // role says what a call on a partition's shelf is there for.

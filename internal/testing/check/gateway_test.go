@@ -52,6 +52,8 @@ func TestGatewayRules(t *testing.T) {
 	lateRead := relayed("x", 3000, 1100, "MGET n m", []any{nil, nil})
 	popAt3 := relayed("x", 3000, 7000, "BLPOP q 1", []any{"q", "<1>"})
 	refusedAround3 := relayed("y", 2200, 1000, "INCR {q}n", unavailable)
+	out := check.Error{Text: "UNAVAILABLE The partition did not answer in time"}
+	timedOut, atOnce := relayed("y", 1000, 1000, "GET n", out), relayed("x", 2100, 1, "GET n", out)
 	mset := relayed("x", 100, 10, "MSET a <1> {a}b <1> c <2>", "OK")
 	scan := func(ms int64, from, next string, keys ...any) check.Event {
 		return relayed("y", ms, 10, "SCAN "+from+" MATCH *", []any{next, keys})
@@ -132,6 +134,15 @@ func TestGatewayRules(t *testing.T) {
 		"it is dropped by a gateway's end": {[]check.Event{calm, killed, dropped}, ""},
 		"it is dropped after it outlived a fault": {[]check.Event{
 			killed, incr, relayed("x", 1000, 10, "GET n", "1"), with(dropped, func(e *check.Event) { e.Sent, e.Got = 2e9, 2e9 }),
+		}, check.RuleAnswered},
+
+		"a refusal comes at once in a long outage": {[]check.Event{nodeDown, timedOut, atOnce}, ""},
+		"nothing has timed out before it":          {[]check.Event{nodeDown, atOnce}, check.RuleAnswered},
+		"something does so only later":             {[]check.Event{nodeDown, atOnce, relayed("y", 2000, 1000, "GET n", out)}, check.RuleAnswered},
+		"its partition has just served it":         {[]check.Event{nodeDown, timedOut, relayed("x", 1500, 10, "GET n", nil), atOnce}, check.RuleAnswered},
+		"it is for another reason":                 {[]check.Event{nodeDown, timedOut, relayed("x", 2100, 1, "GET n", unavailable)}, check.RuleAnswered},
+		"the timeout was before a calm": {[]check.Event{
+			timedOut, {Kind: check.KindCalm, Source: "x", Sent: 2010e6, Got: 2050e6}, atOnce,
 		}, check.RuleAnswered},
 
 		"a pop outlasts an outage":  {[]check.Event{outage, push, latePop}, ""},

@@ -27,6 +27,7 @@ func (k *checker) sort(c *call) {
 		k.noteFlush(c)
 		fallthrough
 	case sweeps(c):
+		k.noteSilence(c, k.sweptDatabase(c))
 		k.shelves.put(shelf{topic: ofSweeps}, c)
 	case spansSlots(c):
 		k.sortCommand(c, k.markedParts(c))
@@ -35,6 +36,7 @@ func (k *checker) sort(c *call) {
 	}
 	if c.Relayed {
 		k.noteOutcome(c)
+		k.noteTimeout(c)
 		if blocksFor(c) <= 0 {
 			k.shelves.put(shelf{topic: ofGateways}, c)
 		}
@@ -94,6 +96,7 @@ func (k *checker) sortCommand(c *call, parts []*call) {
 		all = append(all, PartitionOf(tag, k.count))
 	}
 	k.noteDoubts(c, all)
+	k.noteSilence(c, all)
 	k.noteMember(c, all)
 	for _, part := range parts {
 		tag, _, known := shape(part)

@@ -44,14 +44,19 @@ type Meter struct {
 
 // Add returns the sum of this period or of the last, whichever is more.
 func (m *Meter) Add(amount int, now host.Instant, period time.Duration) (recent int) {
-	switch age := now.Sub(m.began); {
-	case age >= 2*period:
-		*m = Meter{began: now}
-	case age >= period:
-		*m = Meter{began: m.began.Add(period), last: m.current}
-	}
+	m.advance(now, period)
 	m.current += amount
 	return max(m.current, m.last)
+}
+
+func (m *Meter) advance(now host.Instant, period time.Duration) {
+	switch age := now.Sub(m.began); {
+	case age < period:
+	case age < 2*period:
+		*m = Meter{began: m.began.Add(period), last: m.current}
+	default:
+		*m = Meter{began: now}
+	}
 }
 
 // Lately returns the weight that gets through a line in a period.
@@ -164,10 +169,6 @@ func (t *Turns) release(win *Window, weight int) {
 func (t *Turns) NoteMoved(win *Window, weight int) {
 	win.MovedAt = t.Now
 	win.Done.Add(weight, t.Now, t.Period())
-	if c := win.Credit; c != nil {
-		c.Gate.MovedAt = t.Now
-		c.Gate.Done.Add(weight, t.Now, t.Period())
-	}
 	for _, sum := range win.Stage.Sums() {
 		t.NoteMoved(sum, weight)
 	}

@@ -2,6 +2,7 @@ package base
 
 import (
 	"cmp"
+	"time"
 
 	"example.com/baton/internal/platform/host"
 )
@@ -10,6 +11,8 @@ import (
 type standstill struct {
 	Began, Ended host.Instant
 	pulseAt      host.Instant // or 0
+	// lost adds up the latest standstills, while each is longer than the time for which the worker ran before it.
+	lost time.Duration
 }
 
 // TakePulse keeps that timer running. It is called for each link that owes answers.
@@ -29,7 +32,23 @@ func (t *Thread) BeginRound() {
 		return
 	}
 	if t.Now.Sub(s.pulseAt) >= t.Period() {
-		s.Began, s.Ended = s.pulseAt.Add(-t.Period()), t.Now
+		t.noteStandstill(s.pulseAt.Add(-t.Period()))
 	}
 	s.pulseAt = 0
 }
+
+// noteStandstill takes a worker to be starved once it has lost half a timeout in a row of them. One alone is over.
+func (t *Thread) noteStandstill(began host.Instant) {
+	s, length := &t.Standstill, t.Now.Sub(began)
+	s.lost += length
+	if s.Ended == 0 || began.Sub(s.Ended) >= length {
+		s.lost = 0
+	}
+	if s.lost >= t.Config.Timeout/2 {
+		t.starvedUntil.Store(int64(t.Now.Add(t.Config.Timeout)))
+	}
+	s.Began, s.Ended = began, t.Now
+}
+
+// Starved reports that a worker has lately been kept from running for most of the time.
+func (p *Process) Starved() bool { return int64(p.Host.Now()) < p.starvedUntil.Load() }

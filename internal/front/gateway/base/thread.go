@@ -19,6 +19,8 @@ type Process struct {
 
 	LinksUp   atomic.Int64
 	Departing atomic.Int64 // accounts whose nodes may not know yet that a subscriber has moved
+
+	starvedUntil atomic.Int64 // a host.Instant
 }
 
 // NewProcess fills in the defaults of the settings.

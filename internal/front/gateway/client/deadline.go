@@ -99,10 +99,10 @@ func (c *client) noteWork(took time.Duration) {
 	}
 }
 
-// waitedOutAnOutage reports that the next command has had its time in a long pipeline, which would otherwise take one
-// timeout after another. Nearly all of it will do, since a pipeline's commands may arrive a moment apart.
+// waitedOutAnOutage reports that the next command's partition is known to be out, or that the command has had its time
+// in a long pipeline, which would otherwise take one timeout after another. Nearly all of it will do, since a pipeline's commands may arrive a moment apart.
 func (c *client) waitedOutAnOutage(q *queue.Queue) bool {
-	return q.Late && c.worker.Now.Sub(c.backlogSince) >= c.Timeout()*19/20
+	return q.Late && (q.StaysOut() || c.worker.Now.Sub(c.backlogSince) >= c.Timeout()*19/20)
 }
 
 // Timeout is that of the client's commands.

@@ -252,7 +252,7 @@ func (c *client) start(r *queue.Request, slot int) {
 		switch {
 		case r.Args > once.MaxArgs || len(r.Buf)+r.SourceBytes() > once.MaxBytes:
 			why = errTooLarge
-		case c.waitedOutAnOutage(q):
+		case c.waitedOutAnOutage(q), r.Crossing != nil && c.account.AnyStaysOut(&r.Crossing.Span):
 			why = errtext.Unavailable
 		case c.worker.lacksRoomFor(c.starting):
 			why = errUndelivered

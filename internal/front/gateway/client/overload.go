@@ -22,7 +22,13 @@ func (c *client) refusesBehindRead(st *step) bool {
 	return true
 }
 
-// startsTooLate reports whether a write that has had to wait might well be unanswered at its timeout.
+// hasWaitedLong reports that the next command has been held for so long that it may be too late to start.
+func (c *client) hasWaitedLong() bool {
+	w := c.worker
+	return c.held.ended >= w.Now && w.Now.Sub(c.held.began) > w.AnswerTime()
+}
+
+// startsTooLate reports whether a write might well be unanswered at its timeout.
 func (c *client) startsTooLate(q *queue.Queue, st *step) bool {
 	return (st.spec.Write || st.spec.Name == "exec") && c.dueIn(q).Sub(c.worker.Now) < q.TimeNeeded()
 }

@@ -256,6 +256,9 @@ func (c *client) release() {
 
 // Fail answers a request with one of the gateway's own errors.
 func (c *client) Fail(r *queue.Request, text string) {
+	if r.Crossing != nil && !c.gone {
+		r.Crossing.NoteFailure()
+	}
 	if r.Bundle != nil {
 		r.Bundle.Fail(text)
 		return
@@ -305,6 +308,7 @@ func (c *client) Withdraw(r *queue.Request) {
 	}
 	if !c.gone {
 		q.Late, text, c.timedOutAt = true, errtext.Unavailable, c.worker.Now
+		q.NoteFailure()
 	}
 	if q.Account.Nodes.ShutOut() {
 		text = link.ErrShutOut

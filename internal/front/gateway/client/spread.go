@@ -4,6 +4,7 @@ import (
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/gateway/admit"
+	"example.com/baton/internal/front/gateway/errtext"
 	"example.com/baton/internal/front/gateway/queue"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
@@ -82,10 +83,13 @@ func (c *client) spread(st *step) {
 	pieces := command.Split(st.spec, st.args, resp.Slot)
 	why := c.unreachable()
 	for _, args := range pieces.Commands {
-		if _, badKeys := st.spec.Slot(0, args); badKeys != "" {
+		switch slot, badKeys := st.spec.Slot(0, args); {
+		case badKeys != "":
 			why = badKeys
-		} else if !fits(args) {
+		case !fits(args):
 			why = errTooLarge
+		case why == "" && c.account.QueueFor(slot).StaysOut():
+			why = errtext.Unavailable
 		}
 	}
 	if why != "" {

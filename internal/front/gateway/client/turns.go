@@ -36,7 +36,7 @@ func (c *client) admit(st *step) verdict {
 		c.queueUp(&t.Line, st, weight, host.Never)
 		return waits
 	}
-	if q != nil {
+	if q != nil && (!t.HasPlenty(win) || c.hasWaitedLong()) {
 		if v := c.pass(q, win, st, weight, inTurn); v != starts {
 			return v
 		}
@@ -62,7 +62,7 @@ func (c *client) pass(q *queue.Queue, win *admit.Window, st *step, weight int, i
 			}
 		}
 	}
-	if c.held.ended >= t.Now && c.startsTooLate(q, st) {
+	if c.hasWaitedLong() && c.startsTooLate(q, st) {
 		return c.turnAway(st)
 	}
 	return starts

@@ -86,6 +86,7 @@ type Link struct {
 
 	QuietSince host.Instant // 0 while no answer is owed
 	Pinged     bool
+	grace      time.Duration // by which the answer to that ping may be late
 	Intake     intake
 	Answered   map[int]uint64 // the last tag of each partition, in test builds
 }
@@ -290,17 +291,17 @@ func (l *Link) mindSilence(now host.Instant) {
 	}
 	patience := pingTime
 	if l.Pinged {
-		patience = silentTime
+		patience = silentTime + l.grace
 	}
 	switch due := l.QuietSince.Add(patience); {
 	case now < due && !l.Pinged:
 		l.task.RunBy(due)
-	case now < due && !l.Socket.Stuck():
+	case now < due && (now.Sub(l.QuietSince) < l.grace || !l.Socket.Stuck()):
 		l.task.RunBy(min(due, now.Add(loop.StuckPoll)))
 	case l.Pinged:
 		l.fail(errSilent)
 	default:
-		l.QuietSince, l.Pinged = now, true
+		l.QuietSince, l.Pinged, l.grace = now, true, l.Nodes.board.Turns.Grace(&l.Credit)
 		if l.Command("PING"); l.Flying > 0 {
 			l.Nodes.Probe()
 		}

@@ -29,7 +29,8 @@ type Nodes struct {
 	Login
 	Timeout   time.Duration // of its commands
 	Clients   int
-	Dismissed bool // they have been, and none has come since
+	JoinedAt  host.Instant // by the first of those
+	Dismissed bool         // they have been, and none has come since
 	Links     []*Link
 	Listener  Listener // deaf until a client subscribes
 	Trouble   error    // what last went wrong with one of them
@@ -73,6 +74,7 @@ func (a *Nodes) Start(b *Switchboard, who Login, timeout time.Duration, queues T
 // Join counts one more client. Links are dialled only while there is one.
 func (a *Nodes) Join() {
 	if a.Clients, a.Dismissed = a.Clients+1, false; a.Clients == 1 {
+		a.JoinedAt = a.Now
 		a.seek()
 		for _, l := range a.Links {
 			if l.Socket == nil && l.Grant != nil { // the refusal may be long past

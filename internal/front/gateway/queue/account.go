@@ -39,12 +39,16 @@ func (a *Account) Reroute(from *link.Link, news link.News, fresh, whole bool) (r
 	for _, node := range news.Nodes {
 		for _, p := range node.Partitions {
 			q := &a.Queues[p]
+			was := q.Link
 			if fresh && q.Link.Addr != node.Addr {
 				moved = moved || q.flying > 0
 				q.move(a.Nodes.LinkTo(node.Addr))
 				q.Link.Hurry()
 			} else if q.Link != from || node.Addr != from.Addr || q.recall.owed > 0 {
 				continue
+			}
+			if !whole || q.Link != was {
+				q.noteHope()
 			}
 			// The partition has moved, or its active has just learned of its role. Either may end a refusal, so try
 			// again now.
@@ -64,6 +68,7 @@ func (a *Account) Reroute(from *link.Link, news link.News, fresh, whole bool) (r
 }
 
 func (q *Queue) move(to *link.Link) {
+	q.noteUndone()
 	q.loseSendings(causeMove)
 	q.Account.Nodes.Assign(q.Partition, to)
 	for q := range q.withLanes {
@@ -106,7 +111,13 @@ func (a *Account) LoseLink(l *link.Link) {
 }
 
 // ResumeLink implements link.Traffic.
-func (a *Account) ResumeLink(l *link.Link) { sendOldestFirst(a.waitingFor(l)) }
+func (a *Account) ResumeLink(l *link.Link) {
+	queues := a.waitingFor(l)
+	for _, q := range queues {
+		q.noteHope()
+	}
+	sendOldestFirst(queues)
+}
 
 // Needs implements link.Traffic.
 func (a *Account) Needs(l *link.Link) bool { return len(a.waitingFor(l)) > 0 }

@@ -90,6 +90,7 @@ type Queue struct {
 	setback    setback
 	saves      saves
 	AnsweredAt host.Instant
+	outage     outage
 	pause      time.Duration // the last, or 0 if there has been an answer since
 	admit.Pressure
 
@@ -112,6 +113,8 @@ func (q *Queue) insert(r, after *Request) {
 	r.Queue, r.Before, r.After, r.Passage = q, q.Tail, after, Passage{through: q, queuedAt: q.Account.Now}
 	if after != nil {
 		r.Before = after.Before
+	} else if q.Head == nil && !q.Late {
+		q.noteHope()
 	}
 	if q.stitch(r); q.unsent == after {
 		q.unsent = r
@@ -290,6 +293,7 @@ func (q *Queue) take(a *once.Answer) {
 	r := q.Head
 	switch {
 	case a.Status == once.Running:
+		q.noteHope()
 		q.noteRunning(a)
 		return
 	case a.Status >= once.Called:
@@ -309,6 +313,7 @@ func (q *Queue) take(a *once.Answer) {
 		r.spellScriptsOut()
 	case a.IsOnLoan(): // so the partition serves, whatever has timed out
 		q.noteSetback(causeLoan)
+		q.noteHope()
 		q.recall.forLoan, q.DiskFull, q.Late = true, false, false
 		q.beginRecall(a.Waiting())
 		return
@@ -321,6 +326,7 @@ func (q *Queue) take(a *once.Answer) {
 			fallthrough
 		case once.Busy:
 			q.noteSetback(causeSlowCommand)
+			q.noteHope()
 			q.beginRecall(nil)
 		case once.DiskFull:
 			q.noteSetback(causeDiskFull)
@@ -410,7 +416,7 @@ func (q *Queue) finish(r *Request, a *once.Answer) {
 		q.takeReceipt(r, reply)
 	case r.Client == nil:
 		q.Account.Pool.Recycle(r)
-	case a.Status == once.Skipped && r.Args > 0 && r.Pop == nil: // likewise
+	case a.Status == once.Skipped && (r.Args > 0 || r.undone > mostReruns) && r.Pop == nil: // likewise, or by noteUndone
 		r.Client.Fail(r, errtext.Unavailable)
 	case a.Status == once.Skipped && len(reply) == 0 && r.Pop == nil: // settleDoubts has disarmed it
 		r.Client.Fail(r, command.ErrTextDiskFull)

@@ -36,7 +36,10 @@ type Request struct {
 	EndsBatch bool
 	// Slow says that it, or an earlier request of its client, has been handed back (recall.go).
 	Slow bool
-	Part bool // of a command that has a gather
+	// ranLong says that its script has been said to be running on the present active, and undone on how many before that.
+	ranLong bool
+	undone  uint8
+	Part    bool // of a command that has a gather
 	// shared says that its last sending was another's (share.go).
 	shared bool
 	// Follows says that it is a later member of a bundle, and so has no queue while another carries it.

@@ -16,6 +16,23 @@ type running struct {
 	sender any
 }
 
+// mostReruns is how often a long script starts again on a new active. Each run renews its timeout, and moves may not end.
+const mostReruns = 2
+
+// noteUndone is called when the partition moves. A script that has had its runs is sent once more without its commands.
+// Its client so gets the reply of a run that was saved, or else a refusal.
+func (q *Queue) noteUndone() {
+	r := q.Head
+	if r == nil || r.Client == nil || !r.ranLong || r.Number == 0 || len(r.Publications) > 0 { // an empty write gets no counts of messages
+		return
+	}
+	r.ranLong = false
+	r.undone++
+	if r.undone > mostReruns {
+		r.Client.NoteGrowth(-q.Disarm(r))
+	}
+}
+
 // endRunning lets other clients pass the script's, or one who sends such scripts in a row would keep them waiting for all.
 func (q *Queue) endRunning() {
 	sender := q.running.sender
@@ -35,7 +52,7 @@ func (q *Queue) noteRunning(a *once.Answer) {
 	if script == nil || script.Tag != a.Tag {
 		return
 	}
-	q.running = running{a.Tag, script.sender()}
+	q.running, script.ranLong = running{a.Tag, script.sender()}, true
 	q.renewTimeout()
 	first := max(q.Floor, script.Number+1) // of the numbers behind it
 	if q.takeBack(script, a.Waiting(), first); q.nextNumber <= first && !q.opening {

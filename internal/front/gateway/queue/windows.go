@@ -98,9 +98,10 @@ func (p *Pool) NoteAnswer(r *Request, replyBytes int) {
 		x.Account.noteCrossed(r)
 	}
 	if win := r.window; win != nil {
-		p.Turns.NoteMoved(win, r.Weight)
 		if win.Credit != nil && r.sentAt != 0 {
-			p.Turns.NoteTime(win.Credit, r.trip(), p.Now.Sub(r.sentAt))
+			p.Turns.NoteAnswer(win, r.Weight, r.trip(), p.Now.Sub(r.sentAt))
+		} else {
+			p.Turns.NoteMoved(win, r.Weight)
 		}
 		if r.shared {
 			replyBytes /= sharedFraction
