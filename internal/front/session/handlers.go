@@ -26,6 +26,7 @@ func init() {
 		"baton|admin": (*session).batonAdmin, "baton|gateway": (*session).batonGateway, "baton|sweep": (*session).batonSweep,
 		"cluster|follow": (*session).clusterFollow, "client|maint_notifications": (*session).maintNotifications,
 		"changes.consume": (*session).changesConsume, "baton|confine": (*session).batonConfine, "once.load": (*session).onceLoad,
+		"once.beat": (*session).onceBeat,
 	}
 	for name, serve := range feed.Commands {
 		handlers[name] = func(s *session, args [][]byte) bool { return serve(&s.streams, args) }

@@ -35,7 +35,7 @@ func (srv *Server) Traffic() command.Traffic { return command.AddUp(srv.workers)
 // countKeyless counts an admitted request that is no job on keys. A tagged one is counted by its commands instead.
 func (s *session) countKeyless(spec *command.Spec) {
 	if spec.Scope == command.Session {
-		if _, isTagged := tagged.VerbOf(spec); isTagged || spec.Name == "once.load" {
+		if _, isTagged := tagged.VerbOf(spec); isTagged || spec.Name == "once.load" || spec.Name == "once.beat" {
 			return
 		}
 	}

@@ -176,6 +176,10 @@ func TestLongWaitsAndDozesLastTheirTimeAndLoseNoEvent(t *testing.T) {
 		}
 		for range 3 {
 			lasts("a wait", func() { p.Wait(d, nil) })
+			lasts("a nap", func() {
+				p.Rouse()
+				r.Nap(d)
+			})
 			lasts("a doze", func() {
 				must(client.Write([]byte{1}))
 				p.Doze(d)

@@ -48,6 +48,8 @@ func silence(int) time.Duration { return 0 }
 // yield does nothing: Go has no way to make this call on macOS.
 func yield() {}
 
+func nap(d time.Duration) { time.Sleep(d) }
+
 func bypassCache(fd int) error {
 	_, err := unix.FcntlInt(uintptr(fd), unix.F_NOCACHE, 1)
 	return err

@@ -76,6 +76,12 @@ func (*Host) Sleep(d time.Duration) {
 	time.Sleep(d)
 }
 
+// Nap implements host.Host.
+func (*Host) Nap(d time.Duration) {
+	rank.AssertNoneHeld()
+	nap(d)
+}
+
 // NewSignal implements host.Host.
 func (*Host) NewSignal() host.Signal { return make(signal, 1) }
 

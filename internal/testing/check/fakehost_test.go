@@ -24,6 +24,7 @@ type fakeHost struct {
 func (*fakeHost) Now() host.Instant      { return host.Instant(time.Now().UnixNano()) }
 func (*fakeHost) Go(f func())            { go f() }
 func (*fakeHost) Sleep(d time.Duration)  { time.Sleep(d) }
+func (*fakeHost) Nap(d time.Duration)    { time.Sleep(d) }
 func (*fakeHost) NewSignal() host.Signal { return new(system.Host).NewSignal() }
 
 func (h *fakeHost) Random() uint64 {

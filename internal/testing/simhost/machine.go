@@ -14,6 +14,9 @@ var origin = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // Machine has a name on the network, a clock and a disk, and runs one process at a time.
 type Machine struct {
+	// Naps counts those of all its processes, which take them only when they have a beat.
+	Naps int
+
 	// Port limits the machine's packets, unless it is nil.
 	Port *Port
 	// ByteTime is what it takes to send a byte, on each connection that is made while it is set.
@@ -218,6 +221,12 @@ func (p *Process) Uptime() host.Uptime {
 
 // Random implements host.Host.
 func (p *Process) Random() uint64 { return p.random.Uint64() }
+
+// Nap implements host.Host.
+func (p *Process) Nap(d time.Duration) {
+	p.machine.Naps++
+	p.Sleep(d)
+}
 
 // Sleep implements host.Host.
 func (p *Process) Sleep(d time.Duration) {

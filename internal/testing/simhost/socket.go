@@ -111,6 +111,8 @@ func (p *poller) Attach(c host.Conn, token uint32) (host.Socket, error) {
 
 func (p *poller) Doze(d time.Duration) { p.process.Sleep(d) }
 
+func (*poller) Rouse() {}
+
 func (p *poller) Wait(timeout time.Duration, tokens []uint32) []uint32 {
 	deadline := p.process.deadline(timeout)
 	p.process.block()

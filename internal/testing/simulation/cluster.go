@@ -111,6 +111,7 @@ func runCluster(r *run, shape shape, plot func(*cluster) error) error {
 	c.startUpgrade()
 	err := inTurn(c.found, func() error { return plot(c) }, c.awaitLevel, c.finishLoad, c.compareCopies, c.forgetAll)
 	r.world.Close()
+	c.countNaps()
 	for _, s := range c.servers {
 		if s.arena != nil {
 			s.arena.Close()

@@ -22,6 +22,24 @@ func (s shape) withGateways(r *run) shape {
 	return s
 }
 
+// withBeats has two seeds in five take their few clients for a crowd, so that beats and shared threads come and go. It draws nothing.
+func (s shape) withBeats(seed uint64) shape {
+	if seed%5 >= 3 {
+		s.gateway.Magnify, s.node.Magnify = 500, 500
+	}
+	return s
+}
+
+// countNaps shows that there were beats.
+func (c *cluster) countNaps() {
+	for _, g := range c.relays {
+		c.counts["gateways' naps in a beat"] += g.Naps
+	}
+	for _, s := range c.servers {
+		c.counts["nodes' naps in a beat"] += s.Naps
+	}
+}
+
 // relay is a machine, and the gateway that its service manager keeps running.
 type relay struct {
 	*simhost.Machine

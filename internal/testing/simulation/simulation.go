@@ -67,15 +67,15 @@ func Run(family Family, seed uint64, trace io.Writer) Result {
 	case Cluster:
 		err = runCluster(r, newShape(r).withLevel(seed).withOtherTiming(r).withAge(seed).withReads(seed).withLoads(seed), (*cluster).weatherStorm)
 	case Gateway:
-		err = runCluster(r, newShape(r).withLevel(seed).withOtherTiming(r).withAge(seed).withReads(seed).withLoads(seed).withGateways(r), (*cluster).weatherStorm)
+		err = runCluster(r, newShape(r).withLevel(seed).withOtherTiming(r).withAge(seed).withReads(seed).withLoads(seed).withGateways(r).withBeats(seed), (*cluster).weatherStorm)
 	case Pipelines:
-		err = runCluster(r, newShape(r).withOtherTiming(r).withReads(seed).withGateways(r).forPipelines(r), (*cluster).weatherStorm)
+		err = runCluster(r, newShape(r).withOtherTiming(r).withReads(seed).withGateways(r).withBeats(seed).forPipelines(r), (*cluster).weatherStorm)
 	case Databases:
-		shape := newShape(r).withLevel(seed).withOtherTiming(r).withAge(seed).withReads(seed).withLoads(seed).withGateways(r)
+		shape := newShape(r).withLevel(seed).withOtherTiming(r).withAge(seed).withReads(seed).withLoads(seed).withGateways(r).withBeats(seed)
 		shape.databases = pick(r, 1, 2, 3)
 		err = runCluster(r, shape, (*cluster).weatherStorm)
 	case Transactions, Queues, Sweeps:
-		s := newShape(r).withLevel(seed).withOtherTiming(r).withAge(seed).withReads(seed).withLoads(seed).withGateways(r)
+		s := newShape(r).withLevel(seed).withOtherTiming(r).withAge(seed).withReads(seed).withLoads(seed).withGateways(r).withBeats(seed)
 		s.crossings, s.queues, s.sweeps = true, family == Queues, family == Sweeps
 		s.ballast, s.bulky = s.ballast && !s.sweeps, family == Transactions && seed%4 == 3
 		if s.bulky { // whose records fill a piece, as ballast does
@@ -83,7 +83,7 @@ func Run(family Family, seed uint64, trace io.Writer) Result {
 		}
 		err = runCluster(r, s, (*cluster).weatherStorm)
 	case Messages:
-		s := newShape(r).withLevel(seed).withOtherTiming(r).withGateways(r)
+		s := newShape(r).withLevel(seed).withOtherTiming(r).withGateways(r).withBeats(seed)
 		s.messages = true
 		err = runCluster(r, s, (*cluster).weatherStorm)
 	case Leases:

@@ -81,6 +81,8 @@ type Config struct {
 	BufferBytes int64
 	// ShareAbove is the weight in a window from which identical reads share a request (queue/share.go).
 	ShareAbove int
+	// Magnify may be zero. In the simulator each caller counts as so many, so that a few get a beat (pace.go).
+	Magnify int
 
 	Version   string
 	ProcessID int

@@ -20,6 +20,9 @@ type latencies struct {
 	stats.Histogram
 	last    time.Duration
 	repeats int
+	// What has been published since takeInto.
+	count int
+	sum   time.Duration
 }
 
 func (l *latencies) Add(d time.Duration) {
@@ -33,6 +36,11 @@ func (l *latencies) Add(d time.Duration) {
 func (l *latencies) Publish() {
 	if l.repeats > 0 {
 		l.ObserveMany(l.last, l.repeats)
-		l.repeats = 0
+		l.count, l.sum, l.repeats = l.count+l.repeats, l.sum+l.last*time.Duration(l.repeats), 0
 	}
+}
+
+func (l *latencies) takeInto(d *demand) {
+	d.requests, d.waited = d.requests+l.count, d.waited+l.sum
+	l.count, l.sum = 0, 0
 }

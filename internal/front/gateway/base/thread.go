@@ -17,6 +17,9 @@ type Process struct {
 	InNode bool         // it is a courier or a forwarder
 	Began  host.Instant // unless it is in a node
 
+	Crew *loop.Crew
+	pace pace
+
 	LinksUp   atomic.Int64
 	Departing atomic.Int64 // accounts whose nodes may not know yet that a subscriber has moved
 
@@ -26,7 +29,7 @@ type Process struct {
 // NewProcess fills in the defaults of the settings.
 func NewProcess(h host.Host, cfg Config, inNode bool) *Process {
 	cfg.fillDefaults()
-	return &Process{Config: cfg, Host: h, InNode: inNode}
+	return &Process{Config: cfg, Host: h, InNode: inNode, Crew: loop.NewCrew(h), pace: pace{demands: map[*Thread]demand{}}}
 }
 
 // Thread is what the parts of one worker share: its event loop, its clock and its counts.
@@ -36,6 +39,7 @@ type Thread struct {
 	Now        host.Instant // when the round began
 	Counts     Counts
 	Standstill standstill
+	demand     demand
 }
 
 // After a refusal a queue or a feed pauses, for twice as long each time. News of the partition ends the pause.

@@ -53,6 +53,7 @@ type client struct {
 	poll       *poll // that its reads wait for, or nil
 	polledTo   int64 // the offset in its input up to which they need no other
 
+	caller  base.Caller
 	touched bool
 	// stalled says that a whole command may be waiting in the input. backlogSince is since when that has been so.
 	stalled      bool
@@ -193,6 +194,7 @@ func (c *client) listen() (unread bool) {
 	for wanted := !c.stalled; !c.gone && (wanted || c.Socket.Unread() && len(c.Socket.Input()) < ahead); wanted = false {
 		heard, err := c.Fill(&c.worker.tally)
 		if heard && c.state.Rights != 0 {
+			c.worker.Hear(&c.caller)
 			c.HeardAt, c.lingers = c.worker.Now, c.Closing()
 		}
 		if err != nil {

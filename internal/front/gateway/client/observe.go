@@ -49,6 +49,7 @@ func (c *client) book(r *queue.Request, took time.Duration) {
 // Stats is that of the gateway.
 func (g *Hall) Stats() report.Stats {
 	s := report.Stats{Blocked: int(g.blocked.Load()), Connections: g.Roster.Count(), Links: int(g.LinksUp.Load()), Accepted: g.Accepted.Load(), BufferBytes: g.budget.used() + g.budget.held(elements)}
+	s.Beat = g.Crew.Beat()
 	for _, w := range g.Workers {
 		s.Add(&w.Counts)
 	}

@@ -12,7 +12,6 @@ import (
 	"example.com/baton/internal/front/gateway/queue"
 	"example.com/baton/internal/front/gateway/report"
 	"example.com/baton/internal/front/pubsub"
-	"example.com/baton/internal/platform/loop"
 )
 
 // Worker is one event loop, with its clients and their accounts.
@@ -56,7 +55,7 @@ func (g *Hall) StartWorkers() (err error) {
 }
 
 func newWorker(g *Hall) (*Worker, error) {
-	l, err := loop.New(g.Host)
+	l, err := g.Crew.NewLoop()
 	if err != nil {
 		return nil, err
 	}
@@ -117,6 +116,7 @@ func (w *Worker) EndRound() {
 	w.turns.Task.RunBy(w.NextPulse())
 	w.Counts.Reads.Publish()
 	w.Counts.Writes.Publish()
+	w.Pace()
 	w.tally.Publish()
 	w.audit.run(w)
 }

@@ -71,7 +71,8 @@ type Link struct {
 
 	Congested bool // a queue had to stop sending, because out was full
 	Flying    int
-	Writes    uint64 // counts the times that out has been offered to the socket
+	toldBeat  host.Instant // the window in which it last did
+	Writes    uint64       // counts the times that out has been offered to the socket
 	Heavy     admit.Window
 	Credit    admit.Credit
 	ToldName  bool // the node knows whose the connection is
@@ -262,6 +263,7 @@ func (l *Link) finish() {
 	if l.Credit.Gate.Load > 0 {
 		l.reportLoad()
 	}
+	l.tellBeat()
 	n, err := l.Out.Flush(l.Socket, now)
 	if err != nil {
 		l.fail(err)

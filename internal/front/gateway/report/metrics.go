@@ -33,6 +33,7 @@ func Collector(cfg *base.Config, read func() Stats, traffic func() command.Traff
 			{counter, "cross_slot_transactions_total", "Transactions, scripts and commands begun that are atomic across slots.", float64(s.Crossings)},
 			{counter, "shared_reads_total", "Reads that shared the request of an identical one.", float64(s.SharedReads)},
 			{counter, "resends_total", "Requests that had to be sent again.", float64(s.Resent)},
+			{gauge, "beat_seconds", "For how long the workers gather requests, while there is a crowd.", s.Beat.Seconds()},
 			{gauge, "links", "Links to nodes that are up.", float64(s.Links)},
 			{counter, "links_lost_total", "Links that broke or fell silent.", float64(s.LinksLost)},
 			{gauge, "connections", "Client connections.", float64(s.Connections)},

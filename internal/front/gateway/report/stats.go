@@ -1,6 +1,8 @@
 package report
 
 import (
+	"time"
+
 	"example.com/baton/internal/front/gateway/base"
 	"example.com/baton/internal/platform/stats"
 )
@@ -24,6 +26,7 @@ type Stats struct {
 	// Shed counts the clients that were closed for holding too much memory.
 	Shed        uint64
 	BufferBytes int64
+	Beat        time.Duration
 }
 
 // Add adds a worker's counts.

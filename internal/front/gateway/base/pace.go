@@ -1,0 +1,106 @@
+package base
+
+import (
+	"time"
+
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/platform/rank"
+)
+
+// A gateway chooses its workers' beat (loop/beat.go), and tells the nodes of it.
+//
+// Callers that wait for their replies lose throughput by any delay, unless they are so many that they would queue for longer
+// in any case. So the beat is a fraction of the time that a worker needs to serve each of its recent callers once. A few
+// callers get none, however busy they are.
+
+const (
+	// beatsInTurn is that fraction's denominator. A write waits for about so many beats.
+	beatsInTurn = 5
+	// A crowd has leastCallers, with leastWaiting requests under way. One caller that goes round a pool of connections has not.
+	leastCallers, leastWaiting = 32, 4
+	// Workers that are busy for under leastBusyPercent of their time have no queues that a beat could shorten.
+	leastBusyPercent = 20
+	// enoughRequests is what a worker's beat need gather. A longer one would save little, and be waited for at each hop.
+	enoughRequests = 64
+)
+
+// demand is what a worker saw in one window.
+type demand struct {
+	window          host.Instant // its start
+	callers, inputs int
+	requests        int           // that were answered
+	waited          time.Duration // by those, in all
+	busy            time.Duration
+}
+
+// pace is the last whole window of each worker.
+type pace struct {
+	mu      rank.Mutex[rank.Leaf]
+	demands map[*Thread]demand
+}
+
+// Caller marks a connection as counted.
+type Caller struct{ window host.Instant }
+
+// Hear counts a connection's input.
+func (t *Thread) Hear(c *Caller) {
+	d := &t.demand
+	if d.inputs++; c.window != d.window {
+		c.window = d.window
+		d.callers++
+	}
+}
+
+// BeatWindow changes whenever the beat may have.
+func (t *Thread) BeatWindow() host.Instant { return t.demand.window }
+
+// Pace ends a round, once its latencies are published. After each window it sets the beat.
+func (t *Thread) Pace() {
+	d := &t.demand
+	if d.inputs == 0 || t.InNode {
+		return
+	}
+	now, magnify := t.Now, max(t.Config.Magnify, 1)
+	if d.callers*magnify*t.Config.Workers >= leastCallers { // a few need not pay for the clock
+		now = t.Host.Now()
+	}
+	d.busy += now.Sub(t.Now)
+	window := now - now%host.Instant(loop.BeatWindow)
+	if window == d.window {
+		return
+	}
+	t.Counts.Reads.takeInto(d)
+	t.Counts.Writes.takeInto(d)
+	all := t.pace.note(t, window)
+	t.demand = demand{window: window}
+	t.Crew.SetBeat(all.beat(t.Config.Workers, magnify), now)
+}
+
+// note takes a worker's demand as a window begins, and returns that of all. The others' may be a window older.
+func (p *pace) note(t *Thread, window host.Instant) (all demand) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.demands[t] = t.demand
+	for _, d := range p.demands {
+		if window.Sub(d.window) <= 2*loop.BeatWindow {
+			all.callers, all.inputs, all.requests = all.callers+d.callers, all.inputs+d.inputs, all.requests+d.requests
+			all.waited, all.busy = all.waited+d.waited, all.busy+d.busy
+		}
+	}
+	return all
+}
+
+// beat is what all workers' demand can afford, if each caller counts as so many.
+func (d demand) beat(workers, magnify int) time.Duration {
+	callers := d.callers * magnify
+	if callers < leastCallers || d.waited < leastWaiting*loop.BeatWindow/time.Duration(magnify) {
+		return 0
+	}
+	if 100*d.busy*time.Duration(magnify) < leastBusyPercent*loop.BeatWindow*time.Duration(workers) {
+		return 0
+	}
+	turn := d.busy / time.Duration(d.inputs) * time.Duration(callers) / time.Duration(workers)
+	enough := enoughRequests * loop.BeatWindow * time.Duration(workers) / time.Duration(d.requests)
+	return min(turn/beatsInTurn, max(enough, 2*loop.ShortestBeat))
+}

@@ -1,0 +1,47 @@
+package gateway_test
+
+import (
+	"fmt"
+	"testing"
+
+	"example.com/baton/internal/format"
+	"example.com/baton/internal/front/gateway"
+)
+
+// napsFor has some callers write for a while, each to its share of some connections in turn. It returns the naps that the
+// gateway and a node took meanwhile, and the writes that were answered.
+func (w *world) napsFor(callers, connections int) (front, node, writes int) {
+	var conns []*conn
+	for range connections {
+		conns = append(conns, w.dial())
+	}
+	until, left := w.Now()+250*ms, callers
+	front, node = -w.front.Naps, -w.machines[0].Naps
+	for caller := range callers {
+		w.clients.Go(func() {
+			for i := caller; w.Now() < until; i += callers {
+				conns[i%connections].says(fmt.Sprint("SET k", i%1000, " v"), "+OK")
+				writes++
+			}
+			left--
+		})
+	}
+	w.await(func() bool { return left == 0 })
+	return front + w.front.Naps, node + w.machines[0].Naps, writes
+}
+
+func TestOnlyACrowdGetsABeat(t *testing.T) {
+	atEachLevel(t, gateway.Config{}, func(w *world) {
+		front, node, writes := w.napsFor(400, 400)
+		w.t.Logf("a crowd's %d writes took %d naps of the gateway's, and %d of a node's", writes, front, node)
+		if front == 0 || node > 0 != (w.level >= format.Level5) {
+			w.t.Error("the gateway should have a beat, and the nodes too if it can tell them")
+		}
+		w.pass(200 * ms)
+		for _, few := range []struct{ callers, connections int }{{1, 1}, {16, 16}, {1, 400}} {
+			if front, node, _ = w.napsFor(few.callers, few.connections); front+node > 0 {
+				w.t.Errorf("%+v caused %d naps of the gateway's, and %d of a node's", few, front, node)
+			}
+		}
+	})
+}

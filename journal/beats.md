@@ -1,0 +1,67 @@
+# Beats, spaced syncs and shared threads
+
+## The problem
+
+The cluster took over four of its six cores at any rate from 20,000 operations a second up. It spent all spare time on smaller batches: at 20,000 an operation cost 3.5 context switches, a quarter of a sync, six packets and 210 µs, against 50 µs flat out.
+On this virtual EPYC a packet costs 4.5 to 7 µs, a timed sleep 16 to 35, a wake-up 25 to 53, and a sync 67 to 114. Bare metal probably sleeps more cheaply, and so gains less.
+
+[Pacing had failed before](struct-copies.md), probably because only one stage was paced, and the others spent what it saved. In a prototype at 30,000 a second, pacing only the gateway left 132 µs, and pacing everything 80.
+
+## The design
+
+- **A beat** (`loop/beat.go`). A worker looks at its sockets once in a beat, and naps in between. Rounds for posted tasks still run at once, but end no poll.
+- **The gateway chooses it** (`gateway/base/pace.go`): a fifth of the time that a worker needs to serve each recent caller once, no longer than it takes to gather 64 requests, and at most 0.5 ms. There is none without 32 callers, four requests under way and workers that are a fifth busy.
+- **It tells the nodes,** with `ONCE.BEAT`, from format level 5. At level 4 only the gateway has a beat.
+- **Syncs** start at most once in 1.5 beats.
+- **Shared threads** (`loop/shift.go`). As few threads as stay 70% busy take the loops in turn.
+
+**Why the node does not find its own beat.** It sees only links. Twenty thousand requests a second from a thousand callers look just like the same from 32 busy ones, with as many in flight and as many in a packet. The first lose nothing by a beat, and the second lose most of their rate: a fixed beat of 1 ms took 16 connections from 12,000 to 3,000 a second.
+
+**Why threads swap loops.** In the prototype a thread kept its own loop, and ran others' as guests. A guest's task that hung then held up the host's loop, which looked idle to the watchdog. Now all loops are lent, and after 8 to 16 ms without a turn each free thread takes any free loop. So only the loop that hangs stands still, and the watchdog needed no change.
+
+## Figures
+
+`benchmarks onsale` on a quiet machine, with six cores for three nodes and the gateway, in three runs of 2 s. These are medians, with the worst run in brackets. Reads still waited for their polls.
+
+| 1,000 connections: write p50, p99 in ms; µs an operation | 20,000 a second | 40,000 | 70,000 | Flat out, and thousands a second |
+|---|--:|--:|--:|--:|
+| No beat | 2.7, 5.9 (6.2); 208 | 3.3, 8.7; 110 | 6.0, 16.0 (19.7); 67 | 6.7, 16.3; 52; 87 (84) |
+| **At most 0.5 ms** | 3.8, 6.0 (6.1); 142 | 4.2, 7.6 (9.0); 91 | 4.8, 10.8 (a stall); 57 | 6.4, 13.7; 40; 113 (103) |
+| 0.75 ms | 4.9, 7.2; 126 | 5.2, 8.7; 80 | 5.8, 11.0; 55 | 6.9, 13.7; 40; 106 (106) |
+| 1 ms | 5.8, 8.4; 108 | 6.3, 10.0; 71 | 6.9, 12.8; 54 | 7.5, 14.5; 38; 101 (94) |
+
+**Half the time at 20,000 a second has a price that was refused.** A write waits for a beat at seven places, so it is slower by about three beats. Where there was no queue, its p99 rises with its median. A beat of 1 ms gives 0.52 of the time, and adds 2.5 ms to p99. Half a millisecond is the longest that leaves p99 no worse, and it gives 0.68.
+
+Each part's own gain, in an earlier sitting with beats of 1 ms:
+
+| | µs at 20,000 a second | Switches and syncs an operation there | 256 × 16: thousands a second; µs |
+|---|--:|--:|--:|
+| No beat | 210 | 3.7, 0.26 | 266 (252); 17.4 |
+| All | 103 | 1.32, 0.09 | 295 (287); 16.5 |
+| Without shared threads | 111 | 1.49, 0.09 | 309 (292); 15.4 |
+| Without spaced syncs | 116 | 1.63, 0.19 | 301 (290); 16.2 |
+| Gathering 32 requests, not 64 | 100 | 1.31, 0.09 | 318 (279); 15.5 |
+
+The last column's differences are within its noise. Sharing matters more with many workers: with eight in each process, the prototype served 159,000 a second with it, 133,000 without, and 60,000 with no beat.
+
+A journal's thread that naps never passes through Go's scheduler, so the runtime's monitor took it for a hog, and woke 3,000 times a second. It now yields every 4 ms, which took the switches at 20,000 a second from 1.32 to 1.12.
+
+## What did not help
+
+The prototypes are in `patches/speed-prototypes-on-the-split.patch`.
+
+| Design | Result |
+|---|---|
+| Workers write the journal themselves | 41 thousand a second, against 76 |
+| A futex for the journal's thread, `RWF_DSYNC`, and raw waits | 73, against 77 |
+| Waves of new work, aligned by the clock | 112 to 144 µs, against 104 to 124 for beats |
+| Posts that end a nap | 1.35 of the time, at 30,000 a second |
+| Busy polling, with one core a node | 0.71 of the rate |
+| Beats for direct clients | No gain, and up to 7% lost |
+| A beat of 1 ms only once the gateway's workers are 30% busy | A beat makes them less busy, so at 20,000 a second it came and went: 129 µs, with p99 still 8.1 ms |
+
+**Wrong guess:** that the longest beat that a crowd could afford would also serve the most. Flat out, 0.5 ms serves more than 1 ms does, since cores stand idle while a closed loop's requests wait.
+
+## In the simulator
+
+Its few clients would never be a crowd. So in two seeds of five, in each family with gateways, each counts as 500 (`Magnify`), and beats and shifts come and go with the load. A run's summary counts the naps.
