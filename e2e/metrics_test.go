@@ -51,10 +51,15 @@ func TestAlertsAndDocsNameTheMetricsThatExist(t *testing.T) {
 	archived := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1})
 	archived.archive(t.TempDir())
 	archived.awaitMark()
+	archived.cli("limit", "3", "64MiB")
+	soon(t, "the database's limit", func() bool {
+		return metricSum(t, archived.Cluster, `baton_database_memory_limit_bytes{database="3"}`) == 64<<20
+	})
 	metrics += scrape(t, archived.Node(0))
+	ofGateways := scrape(t, succeeds(archived.StartGateway(t.Context()))(t).Node)
 	rules, docs := string(succeeds(os.ReadFile("../packaging/alerts.yaml"))(t)), string(succeeds(os.ReadFile("../docs/monitoring.md"))(t))
 	for _, used := range regexp.MustCompile(`(baton_\w+)(?:\{(\w+="\w+")\})?`).FindAllStringSubmatch(rules+docs, -1) {
-		if !regexp.MustCompile(`(?m)^(# TYPE )?` + used[1] + `[ {].*` + used[2]).MatchString(metrics) {
+		if !regexp.MustCompile(`(?m)^(# TYPE )?` + used[1] + `[ {].*` + used[2]).MatchString(metrics + ofGateways) {
 			t.Errorf("there is no metric %s", used[0])
 		}
 	}

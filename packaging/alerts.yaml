@@ -1,4 +1,4 @@
-# Prometheus alert rules, for a scrape job named "baton" that covers one cluster.
+# Prometheus alert rules, for scrape jobs named "baton" and "baton-gateway" that cover one cluster.
 # docs/monitoring.md says what to do about each.
 groups:
   - name: baton
@@ -115,3 +115,29 @@ groups:
         expr: baton_certificate_expiry_timestamp_seconds - time() < 7 * 86400
         labels: {severity: warning}
         annotations: {summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."}
+      - alert: BatonDatabaseNearLimit
+        expr: max by (job, database) (baton_database_memory_bytes / baton_database_memory_limit_bytes) > 0.8
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Database {{ $labels.database }} uses {{ $value | humanizePercentage }} of its limit."}
+  - name: baton-gateway
+    rules:
+      - alert: BatonWritesInDoubt
+        expr: increase(baton_gateway_unknown_outcomes_total[5m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has answered writes with UNKNOWN."}
+      - alert: BatonGatewayRefusing
+        expr: rate(baton_gateway_unavailable_total[1m]) + rate(baton_gateway_overloaded_total[1m]) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} keeps answering commands with UNAVAILABLE."}
+      - alert: BatonGatewayDown
+        expr: up{job="baton-gateway"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The gateway {{ $labels.instance }} is down."}
+      - alert: BatonGatewayNearLimit
+        expr: baton_gateway_connections / baton_gateway_connections_limit > 0.8 or baton_gateway_buffer_bytes / baton_gateway_buffer_limit_bytes > 0.8
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its connections or buffers."}

@@ -44,3 +44,31 @@ tests:
         exp_alerts:
           - exp_labels: {job: baton, severity: critical}
             exp_annotations: {summary: "There is no controller, so a failed node would not be replaced."}
+  # A gateway leaves a write in doubt at 3m and refuses from then on, as a database fills.
+  - interval: 30s
+    input_series:
+      - {series: 'baton_gateway_unknown_outcomes_total{instance="g"}', values: 0x5 1x20}
+      - {series: 'baton_gateway_unavailable_total{instance="g"}', values: 0x25}
+      - {series: 'baton_gateway_overloaded_total{instance="g"}', values: 0x5 5+5x20}
+      - {series: 'baton_database_memory_bytes{job="baton",instance="a",database="3"}', values: 10x5 90x20}
+      - {series: 'baton_database_memory_limit_bytes{job="baton",instance="a",database="3"}', values: 100x25}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: BatonWritesInDoubt}
+      - {eval_time: 2m, alertname: BatonDatabaseNearLimit}
+      - {eval_time: 4m, alertname: BatonGatewayRefusing}
+      - eval_time: 4m
+        alertname: BatonWritesInDoubt
+        exp_alerts:
+          - exp_labels: {instance: g, severity: critical}
+            exp_annotations: {summary: "g has answered writes with UNKNOWN."}
+      - eval_time: 6m
+        alertname: BatonGatewayRefusing
+        exp_alerts:
+          - exp_labels: {instance: g, severity: warning}
+            exp_annotations: {summary: "g keeps answering commands with UNAVAILABLE."}
+      - eval_time: 6m
+        alertname: BatonDatabaseNearLimit
+        exp_alerts:
+          - exp_labels: {job: baton, database: "3", severity: warning}
+            exp_annotations: {summary: "Database 3 uses 90% of its limit."}
+      - {eval_time: 10m, alertname: BatonWritesInDoubt}

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"strconv"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/baton/internal/cluster/partmap"
@@ -8,6 +10,7 @@ import (
 	"example.com/baton/internal/platform/stats"
 	"example.com/baton/internal/replica/admit"
 	"example.com/baton/internal/replica/ledger"
+	"example.com/baton/internal/replica/partition"
 )
 
 // maxConsumerLabels bounds the one label whose values users choose.
@@ -175,6 +178,7 @@ func (m *member) collectActives(e emitter) {
 	lags, nowMs := map[string]lag{}, m.ClockMs(m.host.Now())
 	for _, a := range m.actives() {
 		keys, streams, idle, replicaLag = keys+a.Keys, streams+a.Streams, idle+oneIf(a.Problem != ""), max(replicaLag, uint64(a.ReplicaLag))
+		m.collectDatabase(e, &a)
 		for _, c := range a.Consumers {
 			name := c.Name
 			if c.Archive != nil {
@@ -193,6 +197,16 @@ func (m *member) collectActives(e emitter) {
 	for name, l := range lags {
 		gauge(e, "consumer_lag_changes", "Changes on this node that a named consumer has not committed.", l.changes, "consumer", name)
 		gauge(e, "consumer_lag_seconds", "The age of the oldest of them.", l.seconds, "consumer", name)
+	}
+}
+
+func (m *member) collectDatabase(e emitter, active *partition.Info) {
+	view := m.view.Load()
+	if n := view.DatabaseOf(active.Partition); n != 0 {
+		gauge(e, "database_memory_bytes", "Memory of one copy of a database above 0 that is active here.", active.Bytes, "database", strconv.Itoa(n))
+		if limit := view.Database(n).MemoryLimit; limit != 0 {
+			gauge(e, "database_memory_limit_bytes", "The limit on that.", limit, "database", strconv.Itoa(n))
+		}
 	}
 }
 
