@@ -178,8 +178,9 @@ func (w *world) restartAll() {
 // conn is a client. Its calls run the world until they return.
 type conn struct {
 	host.Conn
-	w  *world
-	in []byte
+	w     *world
+	in    []byte
+	block []byte
 }
 
 func (w *world) dial() *conn { return w.dialFrom(w.clients, plainAddr) }
@@ -213,13 +214,17 @@ func (c *conn) raw(text string) *conn {
 }
 
 func (c *conn) receive() (commandtest.Reply, error) {
-	for block := make([]byte, 64<<10); ; {
-		if reply, rest, ok := commandtest.CutReply(c.in); ok {
+	for {
+		if _, _, whole := resp.CutReply(c.in); whole { // which copies nothing of a reply that is still arriving
+			reply, rest, _ := commandtest.CutReply(c.in)
 			c.in = rest
 			return reply, nil
 		}
-		n, err := c.Read(block)
-		if c.in = append(c.in, block[:n]...); err != nil {
+		if c.block == nil {
+			c.block = make([]byte, 64<<10)
+		}
+		n, err := c.Read(c.block)
+		if c.in = append(c.in, c.block[:n]...); err != nil {
 			return commandtest.Reply{}, err
 		}
 	}
