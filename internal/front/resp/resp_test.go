@@ -178,6 +178,21 @@ func TestSlot(t *testing.T) {
 	}
 }
 
+func TestTheChecksumOfAKeyOfAnyLengthIsThatOfItsBits(t *testing.T) {
+	var key []byte
+	var want uint16
+	for i := range 100 {
+		key = append(key, byte(i*i*7+129))
+		want ^= uint16(key[i]) << 8
+		for range 8 {
+			want = want<<1 ^ want>>15*0x1021
+		}
+		if got := crc16(key); got != want {
+			t.Fatalf("%d bytes: got %x, want %x", len(key), got, want)
+		}
+	}
+}
+
 func BenchmarkParseSet(b *testing.B) {
 	var w Writer
 	w.Strings("SET", strings.Repeat("k", 24), strings.Repeat("v", 256))

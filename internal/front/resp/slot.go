@@ -1,6 +1,9 @@
 package resp
 
-import "bytes"
+import (
+	"bytes"
+	"encoding/binary"
+)
 
 // Slot returns a key's Redis Cluster hash slot. If the key holds a tag, as in
 // "cart:{42}", only the tag is hashed.
@@ -31,12 +34,20 @@ var crcTables = func() (t [8][256]uint16) {
 // crc16 is CRC-16/XMODEM.
 func crc16(b []byte) (crc uint16) {
 	t := &crcTables
-	for ; len(b) >= 8; b = b[8:] {
-		crc = t[7][b[0]^byte(crc>>8)] ^ t[6][b[1]^byte(crc)] ^ t[5][b[2]] ^ t[4][b[3]] ^
-			t[3][b[4]] ^ t[2][b[5]] ^ t[1][b[6]] ^ t[0][b[7]]
+	if len(b) < 8 {
+		for _, c := range b {
+			crc = crc<<8 ^ t[0][c^byte(crc>>8)]
+		}
+		return crc
 	}
-	for _, c := range b {
-		crc = crc<<8 ^ t[0][c^byte(crc>>8)]
+	// Leading zeros do not change this CRC, so the first word is padded with them, and the rest are whole.
+	next := (len(b)-1)%8 + 1
+	for w := binary.BigEndian.Uint64(b) >> (uint(8-next) * 8 % 64); ; next += 8 {
+		crc = t[7][w>>56] ^ t[6][byte(w>>48)] ^ t[5][byte(w>>40)] ^ t[4][byte(w>>32)] ^
+			t[3][byte(w>>24)] ^ t[2][byte(w>>16)] ^ t[1][byte(w>>8)] ^ t[0][byte(w)]
+		if next >= len(b) {
+			return crc
+		}
+		w = binary.BigEndian.Uint64(b[next:next+8]) ^ uint64(crc)<<48
 	}
-	return crc
 }
