@@ -17,6 +17,9 @@ const (
 	cachingTransaction
 )
 
+// IsOrdinary reports that Admit asks only about the client's rights, and so may be called again for one command.
+func (cl *Client) IsOrdinary() bool { return cl.caching == notCaching && !cl.Subscribed }
+
 // wouldCache reports whether the client means to cache this command's reply.
 func (cl *Client) wouldCache(s *Spec) bool {
 	switch s.Name {

@@ -18,6 +18,7 @@ func (s shape) withGateways(r *run) shape {
 		Workers: pick(r, 1, 2), RefuseAfter: gateway.DefaultRefuseAfter, Crossings: true, ShareAbove: 1, // since its few clients would seldom reach more
 		Timeout: pick(r, shortestTimeout, 700*time.Millisecond, gateway.DefaultTimeout, gateway.DefaultTimeout),
 	}
+	s.gateway.GeneralWay = r.seed%5 == 4
 	s.siege = false // the calm takes its place
 	return s
 }

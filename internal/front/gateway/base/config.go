@@ -83,6 +83,8 @@ type Config struct {
 	ShareAbove int
 	// Magnify may be zero. In the simulator each caller counts as so many, so that a few get a beat (pace.go).
 	Magnify int
+	// GeneralWay keeps every command off the short way (client/plain.go). It only slows a gateway, and is for tests.
+	GeneralWay bool
 
 	Version   string
 	ProcessID int

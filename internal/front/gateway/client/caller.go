@@ -8,6 +8,10 @@ import (
 // What queues ask of a client. The caller interface says what each is for.
 
 func (c *client) Deliver(r *queue.Request, reply []byte) {
+	if r.Plain && c.isPlain() && isPlainReply(r, reply) {
+		c.give(r, reply)
+		return
+	}
 	c.Answer(r, reply)
 	if len(reply) > smallBytes && !c.Closed() {
 		c.worker.lent.end()

@@ -53,7 +53,9 @@ type client struct {
 	poll       *poll // that its reads wait for, or nil
 	polledTo   int64 // the offset in its input up to which they need no other
 
-	caller  base.Caller
+	caller base.Caller
+	// plain says that nothing is unusual about it (plain.go).
+	plain   bool
 	touched bool
 	// stalled says that a whole command may be waiting in the input. backlogSince is since when that has been so.
 	stalled      bool
@@ -247,6 +249,10 @@ func (c *client) startCommands() (drained bool) {
 			c.leaveLine()
 			return false
 		}
+		if c.isPlain() && c.startPlain() {
+			continue
+		}
+		c.leaveShortWay()
 		c.LimitRequests(c.state.Rights)
 		args, size, err := c.Parser.Parse(c.Socket.Input())
 		switch {
@@ -264,6 +270,7 @@ func (c *client) startCommands() (drained bool) {
 			}
 			c.upload.due = 0
 			c.refuseTheRest()
+			c.reviewPlainness()
 		}
 	}
 	return true
@@ -278,9 +285,10 @@ func (c *client) Touch() {
 // finish writes what the round has gathered, and enforces the limits.
 func (c *client) finish() {
 	c.worker.lent.end()
-	if c.touched = false; c.Closed() {
+	if c.touched = false; c.isPlain() && c.finishPlain() || c.Closed() {
 		return
 	}
+	c.leaveShortWay()
 	now, hadRoom := c.worker.Now, c.hasRoom()
 	if c.subscriber != nil && c.givePushes(now) {
 		c.cutOff()
@@ -324,6 +332,12 @@ func (c *client) finish() {
 		}
 		deadline = host.Never
 	}
+	c.sleep(deadline)
+	c.reviewPlainness()
+}
+
+// sleep ends finish. The task runs again by a deadline, or sooner if a command needs it.
+func (c *client) sleep(deadline host.Instant) {
 	if c.head != nil {
 		deadline = min(deadline, c.giveUpAt())
 	}
@@ -331,8 +345,10 @@ func (c *client) finish() {
 		deadline = min(deadline, c.waiting.Until)
 	}
 	c.Socket.Mute(c.waiting.Line == &c.worker.turns.Line && !c.changes.underWay()) // its turn is near, and one read will then do for all that has come
-	c.task.RunBy(min(deadline, c.out.Shrink(now)))
-	c.charge(c.memory())
+	c.task.RunBy(min(deadline, c.out.Shrink(c.worker.Now)))
+	if bytes := c.memory(); bytes >= smallBytes || c.charged != 0 {
+		c.charge(bytes)
+	}
 }
 
 // memory is what the budget counts. An input buffer that the socket may keep is free.
@@ -424,6 +440,7 @@ func (c *client) close() {
 	if c.Closed() {
 		return
 	}
+	c.leaveShortWay()
 	c.trailing.trail.Break()
 	c.Advance(conn.Parting)
 	c.gone = true

@@ -16,6 +16,7 @@ func (c *client) refuseRest(why string) (refuses bool) {
 	if !c.Cutoff.On() {
 		c.worker.Config.Log.Warn("refusing the rest of a pipeline", "client", c.state.Addr, "why", why)
 		c.trailing.trail.Break()
+		c.leaveShortWay()
 		c.Cutoff.Begin()
 		c.compiled = false
 		c.leaveLine()

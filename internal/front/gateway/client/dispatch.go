@@ -87,11 +87,16 @@ func (c *client) dispatch(args [][]byte, text []byte) (started bool) {
 	} else {
 		c.reject(args, why)
 	}
-	c.held.ended, c.verdict, c.behind = min(c.held.ended, c.worker.Now), starts, behind{}
+	c.endWait()
 	if c.compiled = false; len(c.out.Buf) > start {
 		c.keepInOrder(start)
 	}
 	return true
+}
+
+// endWait follows each command that has started.
+func (c *client) endWait() {
+	c.held.ended, c.verdict, c.behind = min(c.held.ended, c.worker.Now), starts, behind{}
 }
 
 func (c *client) judge(st *step) verdict {
@@ -267,20 +272,30 @@ func (c *client) start(r *queue.Request, slot int) {
 				return
 			}
 			r.Kind = admit.KindOf(c.anySlot(slot), r.Writes())
-			q.Load(r, c.worker.turns.Weigh(r.Kind, len(r.Buf)))
-			c.mindHotSpot(r, q)
-			last := c.tail
-			if c.Await(r); q.WantsTwin(r) {
-				q.AddRead(r, last)
-			} else {
-				q.Add(r)
-			}
+			c.send(r, q)
 			return
 		}
 	}
 	r.SettleWatches()
 	c.worker.pool.Recycle(r)
 	c.refuse(why)
+}
+
+// send queues a request that has passed every check.
+func (c *client) send(r *queue.Request, q *queue.Queue) {
+	q.Load(r, c.worker.turns.Weigh(r.Kind, len(r.Buf)))
+	c.mindHotSpot(r, q)
+	last := c.tail
+	if r.Plain {
+		c.expect(r)
+	} else {
+		c.Await(r)
+	}
+	if q.WantsTwin(r) {
+		q.AddRead(r, last)
+	} else {
+		q.Add(r)
+	}
 }
 
 // unreachable returns the error for a command that needs the cluster, if none can start.

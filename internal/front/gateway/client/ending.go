@@ -45,6 +45,7 @@ type ending struct {
 // endInput tells two kinds of client apart. One that shuts its socket straight after its commands, as `nc -N` does, wants
 // them run. One that first waited in vain has given up, and may have sent them again elsewhere.
 func (c *client) endInput(err error) {
+	c.leaveShortWay()
 	if !errors.Is(err, io.EOF) || c.consumer != nil {
 		c.gone = true
 	} else if !c.ended {
@@ -68,6 +69,7 @@ func (c *client) hangUp(why string) {
 // would otherwise keep it open.
 func (c *client) stopReading() {
 	if !c.Closing() {
+		c.leaveShortWay()
 		c.Advance(conn.Closing)
 		c.closingSince = c.worker.Now
 		c.leaveLine()
@@ -90,6 +92,7 @@ func (c *client) leaving() bool { return c.dismissed || c.worker.Hall.draining.L
 func (w *Worker) DrainClientsOf(a *link.Nodes) {
 	for _, c := range w.Hall.Roster.All() {
 		if c.worker == w && c.dependsOn(w.accounts[a.Login]) {
+			c.leaveShortWay()
 			c.dismissed = true
 			c.task.Post()
 		}

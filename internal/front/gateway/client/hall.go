@@ -133,6 +133,7 @@ func (g *Hall) UsersChanged() {
 	}
 	for _, c := range g.Roster.All() {
 		c.worker.Do(func() {
+			c.leaveShortWay()
 			if !c.state.Regrant(g.Config.Users()) {
 				c.expel()
 			} else if c.subscriber != nil {

@@ -54,6 +54,7 @@ func (g *Hall) Invitations() iter.Seq[int] {
 
 func (c *client) invite() {
 	if to := c.worker.Hall.successor.Load(); c.move.to != to {
+		c.leaveShortWay()
 		c.move.to, c.move.invitedAt = to, c.worker.Now
 		if c.consumer != nil && c.busy {
 			c.consumer.Interrupt()

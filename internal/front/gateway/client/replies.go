@@ -72,15 +72,21 @@ func (c *client) hasRoom() bool {
 
 // Await lists a request whose reply the client is to get.
 func (c *client) Await(r *queue.Request) {
-	r.Client, r.Proto = c, uint8(max(c.out.Proto, 2))
 	r.Spec, r.Step = c.starting, c.trailing.step
-	if r.MayPop = r.Writes() && (r.MayPop || r.Pop != nil); r.MayPop {
-		c.pops++
-	}
+	r.MayPop = r.Writes() && (r.MayPop || r.Pop != nil)
 	c.keepBrief(r)
 	r.Due, r.Worked = c.nextTimeout()
 	if r.Verb == once.Watch {
 		c.watching++
+	}
+	c.expect(r)
+}
+
+// expect is the part of Await that a plain request needs too.
+func (c *client) expect(r *queue.Request) {
+	r.Client, r.Proto = c, uint8(max(c.out.Proto, 2))
+	if r.MayPop {
+		c.pops++
 	}
 	if c.reads == 0 {
 		c.readsOn = partitionFilter{}
@@ -147,6 +153,7 @@ func (c *client) doneTail() *queue.Request {
 
 // Answer ends a request that has left its queue. The reply is copied straight to the output if its turn has come.
 func (c *client) Answer(r *queue.Request, reply []byte) {
+	r.Plain = false
 	if len(reply) > 0 && !resp.BeginsReply(reply[0]) {
 		c.failUnreadable(r, reply)
 		return
@@ -175,6 +182,22 @@ func (c *client) Answer(r *queue.Request, reply []byte) {
 		reply = c.admitLong(r, reply)
 	}
 	c.logAnswer(r, reply)
+	if r.Watches != nil {
+		r.SettleWatches()
+	} else if c.multi.Watching() && !bytes.HasPrefix(reply, []byte("-")) {
+		c.multi.NoteRead()
+	}
+	if c.lastMailer == r {
+		c.lastMailer = nil
+	}
+	if r.Verb == once.Watch {
+		c.watching--
+	}
+	c.give(r, reply)
+}
+
+// give is the part of Answer that a plain request needs too.
+func (c *client) give(r *queue.Request, reply []byte) {
 	w := c.worker
 	took := w.Now.Sub(r.Due) + c.Timeout()
 	c.noteWork(took)
@@ -187,17 +210,6 @@ func (c *client) Answer(r *queue.Request, reply []byte) {
 		c.reads--
 	} else if c.hot.write == r {
 		c.hot.write = nil
-	}
-	if r.Watches != nil {
-		r.SettleWatches()
-	} else if c.multi.Watching() && !bytes.HasPrefix(reply, []byte("-")) {
-		c.multi.NoteRead()
-	}
-	if c.lastMailer == r {
-		c.lastMailer = nil
-	}
-	if r.Verb == once.Watch {
-		c.watching--
 	}
 	if c.blocker == r {
 		c.blocker = nil

@@ -25,6 +25,7 @@ func (g *Hall) WindDown() {
 	clients := g.Roster.All()
 	for _, c := range clients {
 		c.worker.Do(func() {
+			c.leaveShortWay()
 			c.sounding = sounded
 			c.task.Post()
 		})

@@ -23,12 +23,11 @@ const (
 func (c *client) admit(st *step) verdict {
 	w, t := c.worker, &c.worker.turns
 	q, win, weight := c.destination(st)
-	inTurn := t.Client == &c.waiting && t.Left > 0
+	inTurn := c.hasTurn()
 	if q != nil && w.Now >= c.startsBy(q, win) {
 		return expires
 	}
-	lone := weight <= admit.LoneWeight && len(st.text) == c.Socket.Buffered() && c.head == nil && !c.waiting.Arrears.Refusing
-	if !inTurn && !lone && c.waiting.Line == nil && (t.Line.Waiting > 0 || t.RoundLeft <= 0) {
+	if !inTurn && c.needsTurn(st, weight) {
 		if c.fallsBehind(st) && t.Client == &c.waiting {
 			t.Spent = true
 			return c.turnAway(st)
@@ -41,9 +40,28 @@ func (c *client) admit(st *step) verdict {
 			return v
 		}
 	}
+	c.spend(st, weight)
+	return starts
+}
+
+func (c *client) hasTurn() bool {
+	return c.worker.turns.Client == &c.waiting && c.worker.turns.Left > 0
+}
+
+// needsTurn reports whether a client that has none must first stand in its worker's line.
+func (c *client) needsTurn(st *step, weight int) bool {
+	if t := &c.worker.turns; c.waiting.Line != nil || t.Line.Waiting == 0 && t.RoundLeft > 0 {
+		return false
+	}
+	lone := weight <= admit.LoneWeight && len(st.text) == c.Socket.Buffered() && c.head == nil && !c.waiting.Arrears.Refusing
+	return !lone
+}
+
+// spend charges a command that starts to its turn and its round.
+func (c *client) spend(st *step, weight int) {
+	t := &c.worker.turns
 	t.Left, t.RoundLeft = t.Left-weight, t.RoundLeft-weight
 	c.waiting.Arrears.Taken += len(st.text)
-	return starts
 }
 
 // pass is admit for a command's window, and for the gate before that.

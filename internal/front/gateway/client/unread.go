@@ -69,6 +69,7 @@ func (c *client) mayResendWrites() bool {
 
 func (c *client) spare() {
 	c.worker.lent.end()
+	c.leaveShortWay()
 	c.spared, c.charged = true, -1 // the budget may have forgotten it
 	if c.dropReplies(); c.mustStay() && c.Socket.InputBytes() > c.memory()/2 && !c.Cutoff.On() {
 		c.stopReading()

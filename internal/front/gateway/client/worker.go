@@ -29,6 +29,7 @@ type Worker struct {
 	pollster       pubsub.Pollster
 	surveyor       surveyor
 
+	plain    plainSteps
 	lent     lentOutbox
 	tally    command.Tally
 	reporter report.Reporter
@@ -118,6 +119,7 @@ func (w *Worker) EndRound() {
 	w.Counts.Writes.Publish()
 	w.Pace()
 	w.tally.Publish()
+	w.plain.forget()
 	w.audit.run(w)
 }
 

@@ -100,12 +100,13 @@ type Queue struct {
 
 // Add puts a request at the end, and sends it if it can.
 func (q *Queue) Add(r *Request) {
-	q.insert(r, nil)
-	if q.refusing {
+	switch q.insert(r, nil); {
+	case q.refusing:
 		q.wakeBy(q.Account.Now)
-		return
+	case r.Plain && q.sendPlain(r):
+	default:
+		q.send(host.Never)
 	}
-	q.send(host.Never)
 }
 
 // insert puts a request before another that is unsent, or at the end.
@@ -180,7 +181,7 @@ func (q *Queue) send(dueBy host.Instant) (next host.Instant) {
 	if q.running.tag != 0 && !q.awaitsScript() {
 		q.endRunning()
 	}
-	for q.unsent != nil && q.resumeAt == 0 && q.flying < once.Window && q.flyingBytes < maxFlyingBytes && q.Link.TakesRequests() && !q.awaitsScript() {
+	for q.unsent != nil && q.hasRoom() && q.Link.TakesRequests() && !q.awaitsScript() {
 		r := q.unsent
 		if q.skipping && r.Verb != once.Skip || q.flying > 0 && q.IsLane() {
 			break
@@ -216,13 +217,23 @@ func (q *Queue) send(dueBy host.Instant) (next host.Instant) {
 			}
 			continue // with the request for an id
 		}
-		if q.serial++; r.Verb == once.Open {
+		if r.Verb == once.Open {
 			q.numberedAt = q.Account.Now // the id is no older, however late its answer is read
 		}
-		q.noteSending(r, q.serial<<partitionBits|uint64(q.Partition))
+		q.noteSending(r, q.nextTag())
 		q.write(r)
 	}
 	return host.Never
+}
+
+// hasRoom reports that the queue is neither paused nor full.
+func (q *Queue) hasRoom() bool {
+	return q.resumeAt == 0 && q.flying < once.Window && q.flyingBytes < maxFlyingBytes
+}
+
+func (q *Queue) nextTag() uint64 {
+	q.serial++
+	return q.serial<<partitionBits | uint64(q.Partition)
 }
 
 // noteSending has the queue wait for the answer under a tag.
@@ -369,7 +380,9 @@ func (q *Queue) pauseFor(d time.Duration) {
 // finish ends the head, which has been answered.
 func (q *Queue) finish(r *Request, a *once.Answer) {
 	reply := a.Bytes
-	q.noteSave(r)
+	if q.saves.asked {
+		q.noteSave(r)
+	}
 	if q.Upset && r.Due != 0 {
 		q.Account.Turns.Excuse(q.Account.Now.Sub(r.Due) + q.Account.Nodes.Timeout)
 		q.Upset = false
@@ -403,6 +416,8 @@ func (q *Queue) finish(r *Request, a *once.Answer) {
 		r.inquiry.answered()
 	}
 	switch {
+	case r.Plain && a.Status == once.Done:
+		r.Client.Deliver(r, reply)
 	case r.post.Refusable() && a.Status == once.Skipped: // by a skip that a full disk then cut short
 		q.answerLetter(r, []byte("-"+errtext.Unavailable+"\r\n"))
 	case r.post != nil:

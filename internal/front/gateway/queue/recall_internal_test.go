@@ -31,7 +31,7 @@ func TestWritesGetNewNumbersOnlyIfNoSendingOfThemCanRun(t *testing.T) {
 			q := newTestQueue(t)
 			senders := map[rune]*Alias{'a': {}, 'b': {}}
 			for _, who := range "aaab" {
-				q.Add(&Request{Verb: once.Write, Buf: []byte{byte(who)}, Alias: senders[who]})
+				q.Add(writeOf(who, senders[who]))
 			}
 			if c.sentBefore {
 				q.rewind()
@@ -62,10 +62,14 @@ func TestWritesGetNewNumbersOnlyIfNoSendingOfThemCanRun(t *testing.T) {
 	}
 }
 
+func writeOf(name rune, sender *Alias) *Request {
+	return &Request{core: core{Verb: once.Write, Buf: []byte{byte(name)}}, extras: extras{Alias: sender}}
+}
+
 func TestNoRequestPassesItsOwnClientsOrALetter(t *testing.T) {
 	q, senders := &Queue{Account: &Account{Thread: &base.Thread{}}}, map[rune]*Alias{'a': {}, 'b': {}}
 	for _, name := range "aABbB-B" {
-		r := &Request{Verb: once.Write, Buf: []byte{byte(name)}, Alias: senders[unicode.ToLower(name)]}
+		r := writeOf(name, senders[unicode.ToLower(name)])
 		if name == '-' {
 			r.post, senders['b'] = &Post{}, &Alias{}
 		}

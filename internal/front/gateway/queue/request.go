@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"reflect"
 	"time"
 
 	"example.com/baton/internal/front/command"
@@ -12,6 +13,7 @@ import (
 	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/front/script"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/invariant"
 )
 
 const (
@@ -22,6 +24,13 @@ const (
 // Request is one command or transaction on its way. It stands in two lists: its partition's queue,
 // until a node has answered it, and its client's replies, until those before it have been given.
 type Request struct {
+	core
+	extras
+	_ [24]byte // which gives it whole lines of the cache
+}
+
+// core is all that a plain request uses.
+type core struct {
 	// Buf holds the commands as once.AppendCommand writes them, which makes so many arguments.
 	// Once the request is done, it holds the reply instead.
 	Buf   []byte
@@ -29,6 +38,8 @@ type Request struct {
 	Verb  once.Verb
 	Proto uint8
 	Done  bool
+	// Plain says that it has begun on the short way, and has no extras (client/plain.go).
+	Plain bool
 	// OneValue says that it is a read whose reply is likely to be small. OnlyReads says that it is a read that has been
 	// numbered, and so is queued as a once.Write (client/order.go).
 	OneValue, OnlyReads bool
@@ -63,8 +74,7 @@ type Request struct {
 
 	Spec   *command.Spec // of the command that it answers
 	Client Client        // nil if no one waits for it
-	Step   moving.Step
-	Next   *Request // among the client's replies
+	Next   *Request      // among the client's replies
 
 	Queue         *Queue
 	Before, After *Request
@@ -73,13 +83,18 @@ type Request struct {
 	sentIn        uint64 // its link's writes at that time
 	Number        uint64 // of a write that has been sent
 
+	Crossing *Crossing // that it is, or stands in for
+}
+
+// extras is what only some requests have.
+type extras struct {
+	Step         moving.Step
 	Publications pubsub.Publications
 
-	Scripts  []*script.Script // that its commands name by their hash
-	Watches  []*Watch         // a WATCH's own, or those that an EXEC ends
-	Crossing *Crossing        // that it is, or stands in for
-	Bundle   Bundle           // that it carries
-	Pop      Pop              // that it is the wait or the write of
+	Scripts []*script.Script // that its commands name by their hash
+	Watches []*Watch         // a WATCH's own, or those that an EXEC ends
+	Bundle  Bundle           // that it carries
+	Pop     Pop              // that it is the wait or the write of
 	// A command over several slots has a gather and no queue. Each of its parts has the same gather, and an index.
 	Gather Gather
 	Index  int
@@ -113,20 +128,29 @@ func (p *Pool) NewRequest(verb once.Verb) (r *Request) {
 
 // Recycle ends a request that is in no queue, and keeps its memory.
 func (p *Pool) Recycle(r *Request) {
+	if !r.Plain {
+		r.dropExtras()
+	} else if invariant.Checked {
+		invariant.Must(r.Crossing == nil && reflect.ValueOf(&r.extras).Elem().IsZero(), "a plain request has no extras")
+	}
+	buf := r.Buf[:0]
+	if cap(buf) > keptRequestBytes {
+		buf = nil
+	}
+	r.core = core{}
+	if r.Buf = buf; len(p.spare) < maxSpareRequests {
+		p.spare = append(p.spare, r)
+	}
+}
+
+func (r *Request) dropExtras() {
 	if r.Settle != nil {
 		r.Settle()
 	}
 	if x := r.Crossing; x != nil {
 		x.Request, x.InDoubt = nil, false
 	}
-	buf := r.Buf[:0]
-	if cap(buf) > keptRequestBytes {
-		buf = nil
-	}
-	*r = Request{}
-	if r.Buf = buf; len(p.spare) < maxSpareRequests {
-		p.spare = append(p.spare, r)
-	}
+	r.extras = extras{}
 }
 
 // AddCommand appends one.

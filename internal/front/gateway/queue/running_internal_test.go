@@ -21,7 +21,7 @@ func TestWritesBehindAScriptKeepTheirNumbersIfASendingCanRun(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			q := newTestQueue(t)
 			for range 3 {
-				q.Add(&Request{Verb: once.Write})
+				q.Add(&Request{core: core{Verb: once.Write}})
 			}
 			if c.sentBefore {
 				q.rewind()

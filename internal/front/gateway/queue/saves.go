@@ -27,11 +27,11 @@ func (a *Account) timeSavesFor(r *Request) {
 	}
 }
 
-// noteSave is given each request that is answered.
+// noteSave is given each request that is answered while a save is asked for.
 func (q *Queue) noteSave(r *Request) {
 	s, a := &q.saves, q.Account
-	if !s.asked || r.Verb != once.Write || !r.withdrawn() {
-		s.asked = s.asked && r.After != nil // or it has gone with its id
+	if r.Verb != once.Write || !r.withdrawn() {
+		s.asked = r.After != nil // or it has gone with its id
 		return
 	}
 	if s.asked = false; r.sentAt < s.answeredAt { // so one stall could have held up both

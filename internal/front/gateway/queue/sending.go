@@ -9,13 +9,9 @@ import (
 // write gives the link a request, under the tag that it has just got.
 func (q *Queue) write(r *Request) {
 	l := q.Link
-	var h once.Header // filled in place: journal/struct-copies.md
-	h.Verb, h.Tag, h.Name, h.Partition, h.Proto = r.Verb, r.Tag, r.Tag, q.Partition, int(r.Proto)
-	h.ID, h.Number, h.Floor = q.ID, r.Number, q.Floor
-	switch {
-	case r.Args == 0:
-	case r.OnlyReads:
-		h.Verb = once.Peek
+	var h once.Header
+	switch q.fillHeader(&h, r); {
+	case r.Args == 0, r.OnlyReads:
 	case r.post != nil:
 		h.Verb = r.post.verb
 	case r.Verb == once.Watch && r.Watches[0].MayCross:
@@ -43,6 +39,15 @@ func (q *Queue) write(r *Request) {
 	l.Touch()
 }
 
+// fillHeader works in place: journal/struct-copies.md.
+func (q *Queue) fillHeader(h *once.Header, r *Request) {
+	h.Verb, h.Tag, h.Name, h.Partition, h.Proto = r.Verb, r.Tag, r.Tag, q.Partition, int(r.Proto)
+	h.ID, h.Number, h.Floor = q.ID, r.Number, q.Floor
+	if r.OnlyReads && r.Args > 0 {
+		h.Verb = once.Peek
+	}
+}
+
 // TakeAnswers implements link.Traffic.
 func (a *Account) TakeAnswers(l *link.Link, input []byte) (length int, err error) {
 	var batch [answersAtOnce]once.Answer
@@ -58,7 +63,9 @@ func (a *Account) TakeAnswers(l *link.Link, input []byte) (length int, err error
 	for i := range answers {
 		answer := &answers[i]
 		if q := a.queueOf(answer.Tag); q != nil && q.Link == l {
-			q.checkOrder(answer)
+			if q.checkOrder(answer); q.takePlain(answer) {
+				continue
+			}
 			if q.take(answer); answer.Status == once.Retry && string(answer.Bytes) != once.Busy && string(answer.Bytes) != once.Expiring && !answer.IsOnLoan() && q.recall.last == 0 {
 				a.Nodes.DoubtMap()
 			}

@@ -55,10 +55,12 @@ func (r *Request) WarmNext() {
 	}
 }
 
-// WarmForSlot asks for what starting a command will need. It accepts nil, and -1.
-func (a *Account) WarmForSlot(slot int) {
+// WarmForSlot asks for what starting a command will need, and returns its queue. It accepts nil, and -1.
+func (a *Account) WarmForSlot(slot int) (q *Queue) {
 	if a != nil && a.Queues != nil && slot >= 0 {
-		a.Queues[a.Nodes.Settings.PartitionOf(slot)].warm()
+		q = &a.Queues[a.Nodes.Settings.PartitionOf(slot)]
+		q.warm()
 		prefetch.Of(&a.Turns.ReplySizes[admit.KindOf(slot, false)]).Write()
 	}
+	return q
 }

@@ -19,7 +19,8 @@ func Collector(cfg *base.Config, read func() Stats, traffic func() command.Traff
 		}
 		const counter, gauge = prometheus.CounterValue, prometheus.GaugeValue
 		calls := prometheus.NewDesc(prefix+"calls_total", "Calls of each command.", []string{"command"}, nil)
-		for _, c := range traffic().Commands {
+		t := traffic()
+		for _, c := range t.Commands {
 			metrics <- prometheus.MustNewConstMetric(calls, counter, float64(c.Count), c.Name)
 		}
 		for _, m := range []struct {
@@ -32,6 +33,7 @@ func Collector(cfg *base.Config, read func() Stats, traffic func() command.Traff
 			{counter, "overloaded_total", "Commands answered UNAVAILABLE because a queue stood.", float64(s.Overloaded)},
 			{counter, "cross_slot_transactions_total", "Transactions, scripts and commands begun that are atomic across slots.", float64(s.Crossings)},
 			{counter, "shared_reads_total", "Reads that shared the request of an identical one.", float64(s.SharedReads)},
+			{counter, "short_way_calls_total", "Calls of commands that were plain enough to take the short way.", float64(t.Short)},
 			{counter, "resends_total", "Requests that had to be sent again.", float64(s.Resent)},
 			{gauge, "beat_seconds", "For how long the workers gather requests, while there is a crowd.", s.Beat.Seconds()},
 			{gauge, "links", "Links to nodes that are up.", float64(s.Links)},
