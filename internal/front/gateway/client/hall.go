@@ -103,12 +103,12 @@ func (g *Hall) Welcome(conn host.Conn, asCluster bool, d *pubsub.Door) {
 	c.worker.Do(d.Pass())
 }
 
-func (g *Hall) clientFor(conn host.Conn, asCluster bool, id uint64) *client {
+func (g *Hall) clientFor(raw host.Conn, asCluster bool, id uint64) *client {
 	p := g.plainPort
 	if asCluster {
 		p = g.clusterPort
 	}
-	return newClient(g.Workers[id%uint64(len(g.Workers))], p, id, conn.RemoteAddr().String())
+	return newClient(g.Workers[conn.WorkerFor(id, len(g.Workers))], p, id, raw.RemoteAddr().String())
 }
 
 // seat has the client's worker call attach, or else turns the connection away.
