@@ -29,7 +29,9 @@ func TestUsersWithLimitsAndSupervisedGatewaysTakeTheShortWay(t *testing.T) {
 
 func TestAClientReturnsToTheShortWay(t *testing.T) {
 	for name, detour := range map[string]func(*world, *conn){
-		"a transaction":  func(_ *world, c *conn) { c.says("WATCH a", "+OK", "MULTI", "+OK", "INCR a", "+QUEUED", "EXEC", "*[…") },
+		"a transaction": func(_ *world, c *conn) {
+			c.says("WATCH a", "+OK", "MULTI", "+OK", "INCR a", "+QUEUED", "EXEC", "*[…")
+		},
 		"a crossing":     func(_ *world, c *conn) { c.says("MSET a 1 b 2 c 3", "+OK", "GET a", `$"1"`) },
 		"a blocking pop": func(_ *world, c *conn) { c.says("BLPOP a 0.01", "N") },
 		"a subscription": func(_ *world, c *conn) { c.says("SUBSCRIBE a", "*[…", "RESET", "+RESET", "AUTH shop pohs", "+OK") },
