@@ -134,6 +134,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [lua-compiler](lua-compiler.md): Why Baton compiles Lua itself
 - [lua-interpreter](lua-interpreter.md): Why it also runs Lua itself
 - [script-limits](script-limits.md): Stopping a script at the same point on every machine
+- [one-off-scripts](one-off-scripts.md): Making a script that is sent once cost about what a repeated one does
 
 ## Settings and operation
 

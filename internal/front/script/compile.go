@@ -3,7 +3,6 @@ package script
 import (
 	"bytes"
 	"errors"
-	"regexp"
 	"strings"
 
 	"example.com/baton/internal/front/script/codegen"
@@ -31,7 +30,7 @@ func compile(source []byte) (*Script, error) {
 		return nil, refusal("Error compiling script (new function): " + err.Error())
 	}
 	s.MayPublish = !s.NoWrites && mayPublish(body)
-	s.MayPop = !s.NoWrites && popName.Match(body)
+	s.MayPop = !s.NoWrites && namesAPop(body)
 	return s, nil
 }
 
@@ -79,5 +78,8 @@ type refusal string
 
 func (r refusal) Error() string { return string(r) }
 
-// popName finds LPOP and its kin. A false match costs only some speed.
-var popName = regexp.MustCompile(`(?i)pop|getdel|xreadgroup`)
+// namesAPop finds LPOP and its kin. A false match costs only some speed.
+func namesAPop(body []byte) bool {
+	lower := bytes.ToLower(body)
+	return bytes.Contains(lower, []byte("pop")) || bytes.Contains(lower, []byte("getdel")) || bytes.Contains(lower, []byte("xreadgroup"))
+}

@@ -2,10 +2,9 @@ package trail
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 	"sync/atomic"
-
-	"example.com/baton/internal/platform/rank"
 )
 
 // shelfBytes is half as much again as a full cache takes.
@@ -39,55 +38,49 @@ type scriptKey struct {
 
 func (s Script) key() scriptKey { return scriptKey{s.Owner, s.Hash, s.Lasting} }
 
-// Scripts is a copy of a gateway's cache. It is safe for concurrent use.
+// Scripts is a copy of a gateway's cache, whose lock guards it.
 type Scripts struct {
 	shelves *shelves
-
-	mu     rank.Mutex[rank.Leaf]
-	places map[scriptKey]uint64 // on the current shelf
+	places  map[scriptKey]place // on the current shelf
 }
 
-// KeepScripts makes the copy equal to what cached returns. That is called under a lock, so the newest list is kept last.
-func (k *Scripts) KeepScripts(cached func() []Script) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	all, shelf, old := cached(), k.shelves.current.Load(), k.places
-	if fits := k.fill(shelf, all, old); !fits {
-		k.shelves.ends[1-shelf].Store(0)
-		k.fill(1-shelf, all, nil)
-		k.shelves.current.Store(1 - shelf)
-		return
+type place struct{ start, end int }
+
+// KeepScript adds one.
+func (k *Scripts) KeepScript(s Script) {
+	if k.shelves.ends[k.shelves.current.Load()].Load()+uint64(entryHeadBytes+len(s.Owner)+len(s.Source)) > shelfBytes {
+		k.changeShelves()
 	}
-	for key, at := range old {
-		if _, stays := k.places[key]; !stays {
-			k.shelves.bytes[shelf][at] = dropped
-		}
+	shelf, state := k.shelves.current.Load(), byte(evaled)
+	if s.Lasting {
+		state = lasting
 	}
+	start := int(k.shelves.ends[shelf].Load())
+	b := binary.LittleEndian.AppendUint32(append(k.shelves.bytes[shelf][:start], state), uint32(len(s.Owner)))
+	b = binary.LittleEndian.AppendUint32(b, uint32(len(s.Source)))
+	b = append(append(b, s.Owner...), s.Source...)
+	if k.shelves.ends[shelf].Store(uint64(len(b))); k.places == nil {
+		k.places = map[scriptKey]place{}
+	}
+	k.places[s.key()] = place{start, len(b)}
 }
 
-// fill adds to a shelf the scripts that have no place on it, and sets places.
-func (k *Scripts) fill(shelf uint64, all []Script, present map[scriptKey]uint64) (fits bool) {
-	k.places = make(map[scriptKey]uint64, len(all))
-	b := k.shelves.bytes[shelf][:k.shelves.ends[shelf].Load()]
-	for _, s := range all {
-		if at, has := present[s.key()]; has {
-			k.places[s.key()] = at
-			continue
-		}
-		if len(b)+entryHeadBytes+len(s.Owner)+len(s.Source) > shelfBytes {
-			return false
-		}
-		k.places[s.key()] = uint64(len(b))
-		state := byte(evaled)
-		if s.Lasting {
-			state = lasting
-		}
-		b = binary.LittleEndian.AppendUint32(append(b, state), uint32(len(s.Owner)))
-		b = binary.LittleEndian.AppendUint32(b, uint32(len(s.Source)))
-		b = append(append(b, s.Owner...), s.Source...)
-		k.shelves.ends[shelf].Store(uint64(len(b)))
+// DropScript is given one that has been kept.
+func (k *Scripts) DropScript(s Script) {
+	k.shelves.bytes[k.shelves.current.Load()][k.places[s.key()].start] = dropped
+	delete(k.places, s.key())
+}
+
+func (k *Scripts) changeShelves() {
+	from := k.shelves.current.Load()
+	b := k.shelves.bytes[1-from][:0]
+	for _, key := range slices.SortedFunc(maps.Keys(k.places), func(x, y scriptKey) int { return k.places[x].start - k.places[y].start }) {
+		was, start := k.places[key], len(b)
+		b = append(b, k.shelves.bytes[from][was.start:was.end]...)
+		k.places[key] = place{start, len(b)}
 	}
-	return true
+	k.shelves.ends[1-from].Store(uint64(len(b)))
+	k.shelves.current.Store(1 - from)
 }
 
 // LeftScripts returns those of a predecessor.

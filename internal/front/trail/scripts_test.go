@@ -14,10 +14,15 @@ func TestTheScriptsThatAreLeftAreThoseLastCached(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	var cached []trail.Script
 	for i := range 600 { // which fills a shelf three times
-		cached = slices.DeleteFunc(cached, func(trail.Script) bool { return random.IntN(8) == 0 })
+		cached = slices.DeleteFunc(cached, func(s trail.Script) (goes bool) {
+			if goes = random.IntN(8) == 0; goes {
+				memory.DropScript(s)
+			}
+			return goes
+		})
 		source := fmt.Appendf(make([]byte, random.IntN(256<<10)), "%d", i)
 		cached = append(cached, trail.Script{Owner: fmt.Sprint(i % 3), Hash: fmt.Sprint(i), Lasting: i%2 == 0, Source: source})
-		memory.KeepScripts(func() []trail.Script { return cached })
+		memory.KeepScript(cached[len(cached)-1])
 		if !slices.EqualFunc(memory.LeftScripts(), cached, func(a, b trail.Script) bool {
 			return a.Owner == b.Owner && a.Lasting == b.Lasting && string(a.Source) == string(b.Source)
 		}) {

@@ -30,6 +30,7 @@ func (c *client) compiles(st *step) (waits bool) {
 	}
 	if len(source) <= quickSourceBytes {
 		_, _ = scripts.Load(source) // the command itself gives the error
+		st.mayPublish = st.spec.MayPublish(st.args, w.Hall.Scripts)
 		return false
 	}
 	if c.busy = true; w.compiler.busy {

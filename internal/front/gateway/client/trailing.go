@@ -51,16 +51,6 @@ type trailing struct {
 	ends bool
 }
 
-// KeepScripts has a keeper's copy of the cache follow it.
-func (g *Hall) KeepScripts() {
-	g.Config.Keeper.KeepScripts(func() (all []trail.Script) {
-		for s := range g.Scripts.All() {
-			all = append(all, trail.Script{Owner: string(s.Owner), Hash: s.SHA1, Lasting: s.Lasting, Source: s.Source})
-		}
-		return all
-	})
-}
-
 // takeTrail gives the client a broken trail if it has none, and can have one.
 func (c *client) takeTrail() {
 	if keeper := c.worker.Config.Keeper; keeper != nil && c.trailing.trail == nil {

@@ -10,8 +10,9 @@ type Keeper interface {
 	// Keep returns nil if it cannot.
 	Keep(host.Socket) *trail.Trail
 	Drop(*trail.Trail)
-	// KeepScripts is called after each change of the cache.
-	KeepScripts(cached func() []trail.Script)
+	// KeepScript and DropScript follow the cache, under its lock.
+	KeepScript(trail.Script)
+	DropScript(trail.Script)
 	// KeepBriefing is given one that names only the cluster.
 	KeepBriefing(*Briefing)
 	// Briefing returns the last of those, which at first is a predecessor's, or else an empty one.
