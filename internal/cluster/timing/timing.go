@@ -17,7 +17,7 @@ type Config struct {
 	RestBeat  time.Duration // and at rest
 	RestAfter time.Duration // with nothing to do, before a node is at rest
 	RestRound time.Duration // between whole rounds of ticks at rest
-	FlowRound time.Duration // and while writes flow freely
+	FlowRound time.Duration // and between the actives' ticks while writes flow freely
 	Doze      time.Duration // in which a resting node gathers its peers' heartbeats
 
 	// Lease is the shortest lease that an active asks for, with read-leases. It is long enough that a busy machine's

@@ -26,12 +26,15 @@ type holdings struct {
 	tickedAt host.Instant
 	wholeAt  host.Instant // the last whole round
 	allDue   bool         // the next is to be whole
-	round    handOverRound
-	sizes    sizes
-	loading  bool // some copy was still to be loaded at the last round
-	stopping bool // the node is about to exit
+	// A round for the actives leaves out only the copies that follow and are not restless.
+	activesAt  host.Instant
+	activesDue bool
+	round      handOverRound
+	sizes      sizes
+	loading    bool // some copy was still to be loaded at the last round
+	stopping   bool // the node is about to exit
 
-	spacing   time.Duration // between whole rounds, as of the last heartbeat
+	spacing   time.Duration // between rounds for the actives, as of the last heartbeat
 	deadlines bool          // some key had one, at the last whole round
 }
 
@@ -54,15 +57,18 @@ func (h *holdings) putOff(m *partmap.Map, now host.Instant) bool {
 	return true
 }
 
-// beat asks for the regular round, which is a whole one if the last of those is so long ago, or the spacing has changed.
+// beat asks for the regular round, which has the actives if their last is so long ago, and is whole if the spacing has changed.
 // Reaching into every copy with a cold cache at each heartbeat would be most of what an idle node costs, and a twentieth
-// of a busy one.
+// of a busy one. Writes call for more rounds than rest does, but only for the sake of the actives.
 func (h *holdings) beat(spacing time.Duration, now host.Instant) {
-	h.allDue = h.allDue || spacing != h.spacing || now.Sub(h.wholeAt) >= spacing
+	h.allDue = h.allDue || spacing == 0 || spacing != h.spacing || now.Sub(h.wholeAt) >= h.timing.RestRound
+	h.activesDue = now.Sub(h.activesAt) >= spacing
 	h.spacing = spacing
 }
 
-func (h *holdings) isDue(c *partition.Copy) bool { return h.allDue || c.Restless() }
+func (h *holdings) isDue(c *partition.Copy) bool {
+	return h.allDue || c.Restless() || h.activesDue && !c.Follows()
+}
 
 // tick runs a round, and reports whether it did. Without a controller no handover starts, since it could not end.
 func (h *holdings) tick(t partition.Tick, haveController bool) bool {
@@ -92,6 +98,10 @@ func (h *holdings) tick(t partition.Tick, haveController bool) bool {
 		h.isHeld[c.ID()] = false
 		return true
 	})
+	if h.allDue || h.activesDue {
+		h.activesDue, h.activesAt = false, t.Now
+		h.deadlines = h.deadlines || h.duties.Deadlines
+	}
 	if h.allDue {
 		h.allDue, h.wholeAt, h.deadlines = false, t.Now, h.duties.Deadlines
 	}

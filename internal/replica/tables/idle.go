@@ -18,7 +18,7 @@ const (
 
 // Sweep reports whether it is time to look for Idle ids. If so it forgets those whose expiry is saved.
 func (rs *IDs) Sweep(now host.Instant, saved record.Index) (due bool) {
-	if len(rs.byID) == 0 || now < rs.sweepAt {
+	if now < rs.sweepAt || len(rs.byID) == 0 {
 		return false
 	}
 	rs.sweepAt = now.Add(idleIDTime / 10)
