@@ -82,10 +82,13 @@ func keepText(r record.Record, b []byte) string {
 }
 
 // charge counts replies as memory, with a sign of 1 or -1.
-func (rs *IDs) charge(replies []Reply, sign int64) {
-	for _, r := range replies {
-		rs.grow(sign * (int64(unsafe.Sizeof(r)) + int64(len(r.Text))))
+func (rs *IDs) charge(replies []Reply, sign int64) { rs.grow(sign * bytesOf(replies...)) }
+
+func bytesOf(replies ...Reply) (bytes int64) {
+	for i := range replies {
+		bytes += int64(unsafe.Sizeof(Reply{})) + int64(len(replies[i].Text))
 	}
+	return bytes
 }
 
 // grow tells the node's total only of large differences, since all workers share its cache line.
@@ -128,11 +131,15 @@ func (rs *IDs) note(i record.Index, r record.Record, saved record.Index) {
 	case o.Step == record.Expired:
 		rs.setExpired(q, i)
 	default:
-		n := q.below(o.Floor, saved)
-		rs.charge(q.replies[:n], -1)
-		q.replies = append(dropFirst(q.replies, n), Reply{i, r.TimeMs(), keepText(r, o.Text)})
-		q.first, q.usedMs = q.first+uint64(n), r.TimeMs()
-		rs.charge(q.replies[len(q.replies)-1:], 1)
+		n, reply := q.below(o.Floor, saved), Reply{i, r.TimeMs(), keepText(r, o.Text)}
+		q.first, q.usedMs = q.first+uint64(n), reply.timeMs
+		if n == 1 && len(q.replies) == 1 { // as for any partition that is not hot
+			rs.grow(int64(len(reply.Text) - len(q.replies[0].Text)))
+			q.replies[0] = reply
+			return
+		}
+		rs.grow(bytesOf(reply) - bytesOf(q.replies[:n]...))
+		q.replies = append(dropFirst(q.replies, n), reply)
 	}
 }
 
@@ -147,6 +154,9 @@ func (q *requester) below(floor uint64, saved record.Index) (n int) {
 // dropFirst moves a few replies up, which keeps their array in use. A hot partition has thousands, which stay where they are.
 func dropFirst(replies []Reply, n int) []Reply {
 	const few = 16
+	if n == 0 {
+		return replies
+	}
 	if len(replies)-n <= few {
 		return slices.Delete(replies, 0, n)
 	}
