@@ -13,7 +13,6 @@ Mend these before anything else. The loads that fail are new, but they are fault
 
 - `TestASupervisorReplacesItsGatewayAndEndsWithTheLast` can fail if a gateway lives for a second.
 - `e2e/testdata/format-5.zip` predates shared loans and floors, and must be written again.
-- No second reader yet: `TestAnEmptiedNodeThatIsBeingAddedHoldsUpNobody`, `TestOnlyAToolThatLooksForTornTransactionsMayRecover`, the timeout that scripted gateways tell the checker, some end-to-end tests that lost their level 3, and the changes to the cases of old disks and refused writes in bc8ca8b4.
 
 ## Known bugs, which come before any speed work
 

@@ -19,3 +19,22 @@ Two stay, and were read again by someone who had not written them.
 
 - `TestALevel3ClusterOfAnEarlierReleaseIsRefused…` went from three nodes to five after it failed. The cause was [the wait of a bare majority](limit-restarted-voter-waits.md), as status says. It now runs both sizes, and with three requires that reason.
 - The test of `Loss.Unfenced`, the check that links between nodes outlast `upgrade --finish`, and the check of what a recalled queue sends had been dropped.
+
+**A second reading of later changes** (by a model that had written none of them).
+
+| Change | Is it as strict? |
+|---|---|
+| 45a5dfcd, the checks that went with level 3 | Yes, and stricter. Its archive test demands the same, but of a fresher status, which gives the snapshots 8 s more. The failure behind that was never reproduced. |
+| 97d51709, bundles | Stricter. Each excuse is a subset of the old one. |
+| a4bf7843, `check/turns.go` | **No, on purpose:** it excuses a refusal that failed before, and P8 says so. It has the three changes that its first reader asked for. It is still wider than its cause: any fault counts, even on nodes that the call does not use; a call behind an excused one may be refused early, or on a healthy partition; and nothing bounds how many a run excuses. It cannot hide a wrong answer, since P7 still judges the refusal. |
+| 28680abe, the sample in parts | Yes: the same families, seeds, rounds and demands. |
+| 30432f59, eb937be8, c869ac0d, four planted bugs left to their tests | For the product, yes, since each has a test that must catch it. That the simulator finds them too is now shown only with `--long`. |
+| b056699f, the supervisor that gives up | Yes. The new test demands the same end, after one late crash and three early ones. |
+| e9010104 and 1fc90b60, crashes under pops | Stricter: they only add cases, and the two known issues became cases that must hold. |
+| ee87178b, `TestAnEmptiedNodeThatIsBeingAddedHoldsUpNobody` | For its name, yes. Its old case, a node that had only lost its vote, held only at level 3. |
+| 35dcaff1, `TestOnlyAToolThatLooksForTornTransactionsMayRecover` | Yes. A tool that names no level is refused even just after a newer one has looked. |
+| 34512cbb, a scripted gateway's timeout | Yes. The old value, 0, was wrong. |
+| 8d2de465 and fce58e4a, end-to-end tests without level 3 | Yes, since 45a5dfcd. What else went was of level 3 alone, and two of them now run at level 4 as well as 5. |
+| bc8ca8b4, old disks and a refused write | Stricter: a case is back, and any error became `MOVED`. |
+
+Of the rows under [What no server can prevent](../../docs/limits.md#what-no-server-can-prevent), most are such. These five parts are choices, which a server could make otherwise at some cost: closing a client that passes a limit on unfinished requests, where it could skip the request; an element lost because the next gateway is of another release; the count that a script's `PUBLISH` gets; trimming unread changes unless `hold-history` is set; and limited users who use up each other's time. The row on pops also left out the connections that a supervisor cannot keep, which are now a known issue.

@@ -1,6 +1,9 @@
 package gateway_test
 
 import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -8,6 +11,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/resp"
 )
 
 func newSupervisedWorld(t *testing.T) (*world, *keeper) {
@@ -199,6 +203,86 @@ func TestASubscribersPopOutlivesACrash(t *testing.T) {
 			c.crash()
 			w.HealAll()
 			c.expect(">"+message("news", text)[1:], "-UNAVAILABLE…", `$"job"`).expectEnd()
+		})
+	}
+}
+
+// What it cannot tell of must wait for the element before it, and the rest it must tell of.
+func TestAPopOutlivesACrashWhateverFollowsIt(t *testing.T) {
+	for name, c := range map[string]struct{ commands, replies []string }{
+		"a read from now on":         {[]string{"XREAD BLOCK 30 STREAMS s $"}, []string{"N"}},
+		"a mistake":                  {[]string{"NONSENSE"}, []string{"-ERR…"}},
+		"a mistake in a transaction": {[]string{"MULTI", "INCR {q}n", "DBSIZE", "EXEC", "GET {q}n"}, []string{"+OK", "+QUEUED", "-NOMULTI…", "-EXECABORT…", "_"}},
+		"an unknown script in one":   {[]string{"MULTI", "EVALSHA " + strings.Repeat("f", 40) + " 0", "EXEC"}, []string{"+OK", "-EXECABORT…", "-NOSCRIPT…"}},
+	} {
+		for _, late := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", sent late: ", late), func(t *testing.T) {
+				w, _ := newSupervisedWorld(t)
+				other, worker := w.keyApartFrom("q"), w.dial().says("RPUSH q job", ":1", "LPOP {q}none", "_")
+				w.Cut(w.front, w.active(other))
+				worker.send("MULTI", "GET "+other, "EXEC", "LPOP q").expect("+OK", "+QUEUED") // the read holds the element back
+				if !late {
+					worker.send(c.commands...)
+				}
+				w.pass(50 * ms)
+				if worker.crash(); late {
+					worker.send(c.commands...)
+				}
+				w.HealAll()
+				worker.expect("*[_]", `$"job"`).expect(c.replies...).says("LLEN q", ":0")
+			})
+		}
+	}
+}
+
+func TestAnUnknownScriptStillAbortsItsTransactionAfterACrash(t *testing.T) {
+	w, _ := newSupervisedWorld(t)
+	c := w.dial().says("LPOP q", "_", "MULTI", "+OK", "INCR n", "+QUEUED", "EVALSHA "+strings.Repeat("f", 40)+" 0", "-EXECABORT…")
+	c.crash().says("EXEC", "-NOSCRIPT…", "GET n", "_")
+}
+
+func TestASubscribersPopAcrossPartitionsOutlivesACrash(t *testing.T) {
+	w, _ := newSupervisedWorld(t)
+	other := w.keyApartFrom("q")
+	c := w.dial().says("HELLO 3", "%…", "SUBSCRIBE news", ">…", "RPUSH q job", ":1", "LPOP {q}none", "_")
+	near := "0"
+	for i := 1; w.active(near) != w.active("q") || resp.Slot([]byte(near)) == resp.Slot([]byte("q")); i++ {
+		near = strconv.Itoa(i)
+	}
+	w.Cut(w.front, w.active(other))
+	c.send("GET "+other, "MULTI", "LPOP q", "INCR "+near, "EXEC") // the read holds the element back
+	w.pass(100 * ms)
+	c.crash()
+	w.HealAll()
+	c.expect("-UNAVAILABLE…", "+OK", "+QUEUED", "+QUEUED", `*[$"job" :1]`).expectEnd()
+}
+
+// Whatever is pipelined around a pop, the trail is whole from when its element leaves the list until that is written.
+func TestNoPipelineBreaksTheTrailUnderAnElement(t *testing.T) {
+	const script, unknown = "EVAL return~redis.call('lpop',KEYS[1]) ", "EVALSHA ffffffffffffffffffffffffffffffffffffffff 0"
+	pops := []string{
+		"LPOP q", "BLPOP q 1", "LMPOP 2 z q LEFT", script + "1 q", script + "2 q a", "MULTI;LPOP q;EXEC", "MULTI;LPOP q;PUBLISH n x;EXEC",
+		"WATCH q a;GET a;MULTI;LPOP q;SET b 1;EXEC",
+	}
+	others := []string{
+		"GET {q}n", "INCR {q}n", "MGET a b {q}n", "MSET a 1 {q}m 2", "DEL a b", "RENAME a b", "DBSIZE", "SCAN 0", "TIME", "NONSENSE", "DISCARD", "EXEC",
+		unknown, "SCRIPT LOAD return~1", "SELECT 0", "WATCH a;UNWATCH", "PUBLISH n x", "WAIT 0 0", "XREAD BLOCK 30 STREAMS s $", "BLPOP z 0.03", "HELLO 3",
+		"RESET", "SUBSCRIBE n;UNSUBSCRIBE", "MULTI;DISCARD", "MULTI;NONSENSE;EXEC", "MULTI;" + unknown + ";EXEC", "MULTI;SELECT 1;EXEC;SELECT 0", "MULTI;MULTI;EXEC",
+	}
+	for seed, last := range others {
+		t.Run(strconv.Itoa(seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(uint64(seed), 0))
+			pipeline := strings.Join([]string{others[random.IntN(len(others))], pops[random.IntN(len(pops))], pops[random.IntN(len(pops))], last}, ";")
+			w, k := newSupervisedWorld(t)
+			direct, c := w.dialer("q")(), w.dial().says("RPUSH q job job", ":2")
+			w.Slow(w.active("q"), w.front, 50*ms, 0)
+			c.send(strings.Split(pipeline, ";")...)
+			for written := 0; written < 2; w.pass(5 * ms) {
+				left := must(strconv.Atoi(direct.send("LLEN q").next().String()[1:]))
+				if written = bytes.Count(k.output, []byte("job")); written+left < 2 && k.Remains(0, k.read, k.written) == nil {
+					t.Fatalf("a crash would lose an element of %q", pipeline)
+				}
+			}
 		})
 	}
 }

@@ -18,6 +18,7 @@ type keeper struct {
 	*trail.Memory
 	host.Socket
 	read, written uint64
+	output        []byte
 }
 
 func newKeeper() *keeper {
@@ -46,7 +47,7 @@ func (k *keeper) Read(p []byte) (n int, more bool, err error) {
 
 func (k *keeper) Write(p []byte) (n int, err error) {
 	n, err = k.Socket.Write(p)
-	k.written += uint64(n)
+	k.written, k.output = k.written+uint64(n), append(k.output, p[:n]...)
 	return n, err
 }
 

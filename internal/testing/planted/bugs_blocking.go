@@ -34,6 +34,10 @@ var _ = area([]bug{
 		edits: []edit{{"front/gateway/client/dispatch.go", "case c.gone, c.trailing.ends:", "case c.gone:"}},
 	},
 	{
+		name: "inherited-element-is-not-owed", test: "front/gateway.TestAPopOutlivesACrashWhateverFollowsIt", odds: unseen,
+		edits: []edit{{"front/gateway/client/trailing.go", "\t\tc.oweAgain(reply)\n", ""}},
+	},
+	{
 		name: "trail-breaks-behind-a-pop", test: "front/gateway.TestAPopsNumberIsOnTheTrailBeforeItRuns", odds: unseen,
 		edits: []edit{{"front/gateway/client/trailing_pops.go", "c.pops+c.elementBytes > 0", "c.elementBytes > 0"}},
 	},

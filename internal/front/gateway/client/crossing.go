@@ -44,7 +44,8 @@ func (c *client) crosses(st *step) bool {
 // spanOf returns that of a command which crosses, with any transaction so far, or else why it cannot run.
 func (c *client) spanOf(st *step) (s span.Span, why string) {
 	a, t := c.account, &c.multi
-	if why := c.unreachable(); why != "" {
+	mayHaveRun := c.trailing.ends && t.Queues(st.spec) && a.Queues != nil // before a crash, and if not then EXEC is refused
+	if why := c.unreachable(); why != "" && !mayHaveRun {
 		return s, why
 	}
 	var earlier []int

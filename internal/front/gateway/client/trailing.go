@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"math"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"example.com/baton/internal/front/multi"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/trail"
+	"example.com/baton/internal/storage/record"
 )
 
 // How a connection outlives its gateway's crash.
@@ -121,8 +123,7 @@ func (c *client) performOnTrail(st *step) {
 	case c.breaksTrail(st):
 		t.trail.Break()
 	case c.buildsTransaction(st.spec):
-		c.perform(st)
-		t.step.NoteReply(c.out.Buf[start:])
+		c.buildOnTrail(st)
 		return
 	}
 	reply, had := t.replies[at.Input]
@@ -146,6 +147,26 @@ func (c *client) performOnTrail(st *step) {
 	}
 }
 
+// buildOnTrail is for a command that buildsTransaction. Only its rejection is logged, which a successor might not repeat by itself.
+func (c *client) buildOnTrail(st *step) {
+	t, start := &c.trailing, len(c.out.Buf)
+	if rejection, had := t.replies[t.step.Input]; had {
+		delete(t.replies, t.step.Input)
+		if bytes.HasPrefix(rejection, []byte("-EXECABORT")) {
+			c.multi.MissScript()
+		}
+		c.multi.Spoil()
+		c.out.Raw(rejection)
+	} else {
+		c.perform(st)
+	}
+	if reply := c.out.Buf[start:]; bytes.HasPrefix(reply, []byte("-")) {
+		c.logReply(t.step, reply)
+	} else {
+		t.step.NoteReply(reply)
+	}
+}
+
 func (t *trailing) beginRereads() {
 	t.rereads = true
 	for command := range t.replies {
@@ -162,7 +183,7 @@ func (c *client) buildsTransaction(spec *command.Spec) bool {
 func (c *client) breaksTrail(st *step) bool {
 	switch {
 	case c.buildsTransaction(st.spec):
-		return false
+		return c.state.Leaves(st.args) // whose rejection outlasts the transaction
 	case st.joins: // a trail has one number for each command
 		return st.spec.Write || c.bundle.writes
 	}
@@ -193,7 +214,10 @@ func (c *client) leaveTrail() {
 
 // repeat gives a command the reply that it had. A watch has been lost with its link, so its keys count as changed.
 func (c *client) repeat(st *step, reply []byte) {
-	switch c.out.Raw(reply); st.spec.Name {
+	if c.out.Raw(reply); c.mayWrite(st) {
+		c.oweAgain(reply)
+	}
+	switch st.spec.Name {
 	case "exec":
 		if c.multi.Open() {
 			c.multi.reset(c.worker)
@@ -201,6 +225,20 @@ func (c *client) repeat(st *step, reply []byte) {
 	case "watch":
 		c.multi.AddWatch(&queue.Watch{Watch: multi.Watch{Slot: st.slot, Keys: len(st.args) - 1, Confirmed: true, Ended: true}})
 	}
+}
+
+// oweAgain is given a predecessor's reply to a write, at the end of the output, and makes it count as if it had run here.
+func (c *client) oweAgain(reply []byte) {
+	r := c.worker.pool.NewRequest(once.Write)
+	if c.hasWritten, r.Done, r.MayPop = true, true, record.MayHoldElement(reply); r.MayPop {
+		c.pops++
+	}
+	if c.head != nil {
+		c.list(r) // and keepInOrder moves the reply there
+		return
+	}
+	c.owe(r)
+	c.worker.pool.Recycle(r)
 }
 
 // logOwnReply is for one that the gateway gives the command that last started.

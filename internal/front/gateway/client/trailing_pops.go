@@ -9,6 +9,7 @@ import (
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/front/trail"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/timeline"
 )
 
 // How a crash loses no popped element.
@@ -39,7 +40,7 @@ func (c *client) awaitTrail(st *step) verdict {
 	switch {
 	case !pops && c.trailing.trail == nil:
 		return starts
-	case c.awaitsMapForMail(), c.breaksTrail(st) && c.awaitsElements():
+	case c.awaitsMapForMail(), c.mayBreakTrail(st) && c.awaitsElements():
 		return waits
 	case !pops:
 		return starts
@@ -67,10 +68,18 @@ func (c *client) awaitTrail(st *step) verdict {
 	return starts
 }
 
+// mayBreakTrail adds to breaksTrail the commands of which that is known only once they have started.
+func (c *client) mayBreakTrail(st *step) bool {
+	if c.multi.Queues(st.spec) {
+		return c.breaksTrail(st) || c.repeats() // see enqueue
+	}
+	return c.breaksTrail(st) || st.spec.Name == "xread" && timeline.Unresolved(st.args) // see logBlocked
+}
+
 // guardsElements reports whether to break the trail could lose an element.
 func (c *client) guardsElements() bool {
 	t := c.trailing.trail
-	return t.Whole() && t.MaySpill && !c.gone && c.pops+c.elementBytes > 0
+	return t != nil && (t.Whole() || c.repeats()) && t.MaySpill && !c.gone && c.pops+c.elementBytes > 0
 }
 
 // awaitsElements reports whether a command that would break the trail must wait, and if so arranges for it to be offered again.

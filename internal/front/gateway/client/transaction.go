@@ -41,6 +41,11 @@ func (t *transaction) reset(w *Worker) {
 // reject answers a command that can neither run nor be queued.
 func (c *client) reject(args [][]byte, why string) {
 	c.leaveTrail()
+	c.spoil(args, why)
+}
+
+// spoil is reject for a command that a trail can tell of.
+func (c *client) spoil(args [][]byte, why string) {
 	why, ends := c.multi.Refuse(c.state, args, why, new(queue.Watch))
 	if ends {
 		c.multi.reset(c.worker)
@@ -89,12 +94,15 @@ func (c *client) enqueue(st *step) {
 			why, r.Buf = errTooLarge, nil
 		}
 	}
-	if why != "" {
+	switch {
+	case why == "":
+		t.Add(st.slot)
+		c.out.Simple("QUEUED")
+	case c.repeats(): // a predecessor may have queued it
 		c.reject(st.args, why)
-		return
+	default:
+		c.spoil(st.args, why)
 	}
-	t.Add(st.slot)
-	c.out.Simple("QUEUED")
 }
 
 func (c *client) exec(st *step) {
