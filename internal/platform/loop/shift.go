@@ -88,7 +88,6 @@ func (l *Loop) workShift(wake host.Signal) *Loop {
 	if s == nil {
 		return nil
 	}
-	l.poller.Rouse()
 	now, driver := c.host.Now(), l.place%len(s.driven)
 	drives := driver == l.place
 	c.mu.Lock()
@@ -112,12 +111,14 @@ func (l *Loop) workShift(wake host.Signal) *Loop {
 
 // drive gives a driver's loops their rounds, until the shift ends.
 func (c *Crew) drive(s *shift, driver int) {
+	var yielder host.Yielder
 	for restedAt := c.host.Now(); c.shift.Load() == s; {
 		length, now := c.Beat(), c.host.Now()
 		if length == 0 || now.Sub(restedAt) > surgeTime {
 			c.end(s)
 			return
 		}
+		yielder.Yield(now)
 		next := now.Add(length)
 		more := c.takeTurns(s, driver, now, func(l *Loop) bool {
 			l.beat = beat{length: length}

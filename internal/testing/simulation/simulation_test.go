@@ -58,7 +58,7 @@ func TestSampleOfDatabases(t *testing.T) {
 func TestSampleOfGateway(t *testing.T) {
 	sample(t, Gateway, 24,
 		"fault: gateway killed", "fault: gateway paused", "fault: gateway cut off", "refills", "epochs: handover", "epochs: recovery",
-		"calls through a gateway in a calm", "sweeps through a gateway",
+		"calls through a gateway in a calm", "sweeps through a gateway", "gateways' naps in a beat", "nodes' naps in a beat",
 	)
 }
 

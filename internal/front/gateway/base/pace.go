@@ -19,8 +19,8 @@ const (
 	beatsInTurn = 5
 	// A crowd has leastCallers, with leastWaiting requests under way. One caller that goes round a pool of connections has not.
 	leastCallers, leastWaiting = 32, 4
-	// Workers that are busy for under leastBusyPercent of their time have no queues that a beat could shorten.
-	leastBusyPercent = 20
+	// Below leastBusy in a window, a gateway has no queues that a beat could shorten. A beat saves time, so half will keep it.
+	leastBusy = loop.BeatWindow * 3 / 5
 	// enoughRequests is what a worker's beat need gather. A longer one would save little, and be waited for at each hop.
 	enoughRequests = 64
 )
@@ -74,7 +74,7 @@ func (t *Thread) Pace() {
 	t.Counts.Writes.takeInto(d)
 	all := t.pace.note(t, window)
 	t.demand = demand{window: window}
-	t.Crew.SetBeat(all.beat(t.Config.Workers, magnify), now)
+	t.Crew.SetBeat(all.beat(t.Config.Workers, magnify, t.Beat() > 0), now)
 }
 
 // note takes a worker's demand as a window begins, and returns that of all. The others' may be a window older.
@@ -92,12 +92,12 @@ func (p *pace) note(t *Thread, window host.Instant) (all demand) {
 }
 
 // beat is what all workers' demand can afford, if each caller counts as so many.
-func (d demand) beat(workers, magnify int) time.Duration {
+func (d demand) beat(workers, magnify int, beating bool) time.Duration {
 	callers := d.callers * magnify
 	if callers < leastCallers || d.waited < leastWaiting*loop.BeatWindow/time.Duration(magnify) {
 		return 0
 	}
-	if 100*d.busy*time.Duration(magnify) < leastBusyPercent*loop.BeatWindow*time.Duration(workers) {
+	if busy := d.busy * time.Duration(magnify); busy < leastBusy/2 || busy < leastBusy && !beating {
 		return 0
 	}
 	turn := d.busy / time.Duration(d.inputs) * time.Duration(callers) / time.Duration(workers)
