@@ -56,6 +56,15 @@ The same load on 36 nodes and three cores, with the same seeds for each build:
 | Borne for 0.8 s | 4 | 1 | 0 | 0.61–0.77 |
 | Borne for 1.2 s | 5 | 0 | 0 | 0.66–0.92 |
 
+Four nodes ran flat out for 15 s, some in control groups with a tenth of a core each. Each cell has three runs.
+
+| Under the quota | Changes of roles before | After | Thousands served a second before | After |
+|---|--:|--:|--:|--:|
+| All four | 0 | 0 | 4.3–4.7 | 5.4–5.6 |
+| One | 36–77 | 0 | 46–59 | **8–9** |
+
+So a lone node that keeps using up its quota now sets the cluster's pace, where it used to lose its roles again and again.
+
 ## Costs
 
 | In the simulator, under load | Before | With the pulse |
@@ -64,4 +73,4 @@ The same load on 36 nodes and three cores, with the same seeds for each build:
 | Its control loop hangs, and the watchdog mutes the pulse | as at a freeze | 0.59 s |
 | Only TCP is cut | as at a cut | 0.15–0.17 s |
 
-A node under a quota that it keeps using up holds its partitions' writes up in every period, and now stays. A quota that is set after the start is not seen. A host that stops a whole machine stops its pulse, and macOS has none.
+A quota that is set after the start is not seen. A host that stops a whole machine stops its pulse, and macOS has none.

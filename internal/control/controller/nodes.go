@@ -139,8 +139,8 @@ func (d *draft) judge(n partmap.Node) partmap.Node {
 		}
 		name := n.Name
 		n.Profile, n.Boot, n.Down, n.Away, n.Stopping = s.report.Profile, s.boot, false, false, false
-		n.Name, s.downAt, s.accused, s.trial = name, 0, 0, trial{}
 		d.takeBack(s, restarted)
+		n.Name, s.downAt, s.accused, s.trial = name, 0, 0, trial{}
 	case !n.Down && n.ID != d.Self:
 		if why := d.failed(n.ID, s); why != "" {
 			d.Log.Warn("node is down", "peer", n.Name, "cause", why)

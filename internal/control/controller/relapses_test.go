@@ -76,3 +76,22 @@ func TestRelapsesKeepOutAThirdOfTheNodesAtMost(t *testing.T) {
 		t.Errorf("of five nodes, one was held back for %v and another for %v", first, second)
 	}
 }
+
+func TestANodeThatFailsWheneverItIsRefilledWaitsLongerEachTime(t *testing.T) {
+	o, refills := newBoard(a, b, c), 0
+	for end := o.now.Add(time.Minute); o.now < end; o.run(100 * time.Millisecond) {
+		if !o.m.Entries[0].Holds(a) {
+			continue
+		}
+		report := o.reports[a]
+		o.kill(a)
+		o.run(100 * time.Millisecond)
+		for _, r := range o.reports {
+			r.Unreachable = nil
+		}
+		o.reports[a], refills = report, refills+1
+	}
+	if refills < 4 || refills > 7 {
+		t.Errorf("it was let in %d times in a minute", refills)
+	}
+}

@@ -63,9 +63,15 @@ func (d *draft) takeBack(s *nodeState, restarted bool) {
 		return
 	}
 	s.shunned.until = max(s.shunned.until, d.now.Add(d.Timing.StrikeMemory)) // long enough for its peers to find out if it is slow
-	if s.shunned.strikes >= flapping {
-		s.keptOut.until = max(s.keptOut.until, d.now.Add(d.Timing.Shun[1]))
+	if s.shunned.strikes < flapping {
+		return
 	}
+	term := d.Timing.Shun[1]
+	if s.downAt >= s.keptOut.until { // it had been let in, and may be one that fails whenever it has work
+		d.strike(&s.keptOut)
+		term = max(term, d.Timing.Shun[s.keptOut.strikes])
+	}
+	s.keptOut.until = max(s.keptOut.until, d.now.Add(term))
 }
 
 // findSlow decides which nodes are slow. One peer's report is enough against a node's disk or processor, since it rests
