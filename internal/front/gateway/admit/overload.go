@@ -62,9 +62,10 @@ func (t *Turns) Crowd() int { return max(Crowd/t.Config.Workers, leastCrowd) }
 func (t *Turns) MayRefuse() bool { return t.Config.RefuseAfter > 0 && t.Now >= t.Overload.ExcusedUntil }
 
 // Excuse is called when requests that a fault has held up for so long are answered again.
-func (t *Turns) Excuse(fault time.Duration) {
+// It had not begun before some time.
+func (t *Turns) Excuse(fault time.Duration, began host.Instant) {
 	o := &t.Overload
-	if began := t.Now.Add(-fault); o.crowdedSince < began && began < o.CrowdedUntil { // the backlog is older, and would only grow
+	if o.crowdedSince < began && began < o.CrowdedUntil { // the backlog is older, and would only grow
 		return
 	}
 	until := t.Now.Add(clearingFactor * min(fault, 2*t.Config.Timeout/clearingFactor))
@@ -79,8 +80,11 @@ func (t *Turns) Patience() time.Duration {
 	if t.Refuses() {
 		return t.Config.RefuseAfter / 4
 	}
-	return t.Config.RefuseAfter + t.Overload.unqueued // in which a window grows
+	return t.longPatience()
 }
+
+// longPatience leaves time for a window to grow.
+func (t *Turns) longPatience() time.Duration { return t.Config.RefuseAfter + t.Overload.unqueued }
 
 // Floods reports that a client has lately sent on without waiting for its replies, in an overload that still lasts.
 func (t *Turns) Floods(c *Waiter) bool { return t.Now < c.floodsUntil && t.Refuses() }
@@ -99,24 +103,32 @@ func (t *Turns) FallsBehind(c *Waiter, in Input) bool {
 	case b.Since == 0 || t.Config.RefuseAfter == 0 || b.Since < t.Overload.excusedAt || b.dryAt != 0 && t.Now.Sub(b.dryAt) >= refillTime:
 		*b = arrears{Since: t.Now, received: in.Received}
 	case t.Now.Sub(b.Since) < t.Patience():
-	case !t.MayRefuse():
-		t.reviewExcuse(c, in)
-		*b = arrears{Since: t.Now, received: in.Received}
 	default:
-		t.countAsBehind(c)
-		pace := b.paceIn(t.Patience(), t.Now)
-		sentOn, crowded := in.Received != b.received || in.Unread || in.Backlog >= mostBatchBytes, t.Now < t.Overload.CrowdedUntil
-		floods := crowded && sentOn && in.Backlog >= max(pace, leastBacklogBytes)
-		if floods {
-			c.floodsUntil = t.Now.Add(3 * t.Config.RefuseAfter)
+		if !t.MayRefuse() {
+			t.reviewExcuse(c, in)
 		}
-		*b = arrears{Since: t.Now, received: in.Received, Refusing: floods || crowded && t.Floods(c)}
-		if b.Refusing {
-			t.Overload.refusesUntil = t.Now.Add(t.Config.RefuseAfter)
-		}
+		refusing := t.MayRefuse() && t.judge(c, in)
+		*b = arrears{Since: t.Now, received: in.Received, Refusing: refusing}
 	}
 	b.dryAt = 0
 	return b.Refusing
+}
+
+// judge is given a client that has been behind for too long, and reports whether to refuse it.
+func (t *Turns) judge(c *Waiter, in Input) (refuses bool) {
+	t.countAsBehind(c)
+	if t.Now >= t.Overload.CrowdedUntil {
+		return false
+	}
+	b := &c.Arrears
+	sentOn := in.Received != b.received || in.Unread || in.Backlog >= mostBatchBytes
+	if sentOn && in.Backlog >= max(b.paceIn(t.Patience(), t.Now), leastBacklogBytes) {
+		c.floodsUntil = t.Now.Add(3 * t.Config.RefuseAfter)
+	} else if !t.Floods(c) {
+		return false
+	}
+	t.Overload.refusesUntil = t.Now.Add(t.Config.RefuseAfter)
+	return true
 }
 
 // paceIn returns the bytes of the client's that start in some time.
@@ -158,7 +170,7 @@ func (t *Turns) countAsBehind(c *Waiter) {
 		c.behindAt, count = t.Now, t.countBehind(1)
 	}
 	if count >= t.Crowd() {
-		t.noteCrowd(t.Config.RefuseAfter)
+		t.noteCrowd(t.longPatience())
 	}
 }
 
@@ -173,7 +185,7 @@ func (t *Turns) noteCrowd(lasts time.Duration) {
 
 // countBehind adds to the clients that have lately been behind, and returns their number.
 func (t *Turns) countBehind(more int) int {
-	return t.Overload.behind.Add(more, t.Now, 2*t.Config.RefuseAfter)
+	return t.Overload.behind.Add(more, t.Now, 2*t.longPatience())
 }
 
 // RunDry is called when the client has no more input.
@@ -187,7 +199,7 @@ func (b *arrears) RunDry(now host.Instant) {
 
 // TooLong reports whether a command of some weight should not join a window's line.
 func (t *Turns) TooLong(l *Line, weight int) bool {
-	if l.Waiting < t.Crowd() || !t.MayRefuse() || t.Now.Sub(l.Since) < t.Config.RefuseAfter {
+	if l.Waiting < t.Crowd() || !t.MayRefuse() || t.Now.Sub(l.Since) < t.longPatience() {
 		return false
 	}
 	pace := t.Lately(l)

@@ -317,7 +317,7 @@ func (l *Link) listen() error {
 	came := len(l.Socket.Input()) - had
 	if heard {
 		if a := l.Nodes; l.QuietSince != 0 && l.Flying > 0 && a.Now.Sub(l.QuietSince) >= max(a.Period(), a.Config.RefuseAfter) {
-			a.board.Turns.Excuse(a.Now.Sub(l.QuietSince)) // the node has stalled, or this gateway has
+			a.board.Turns.Excuse(a.Now.Sub(l.QuietSince), l.QuietSince) // the node has stalled, or this gateway has
 		}
 		l.QuietSince, l.Pinged = 0, false
 	}

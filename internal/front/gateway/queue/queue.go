@@ -384,7 +384,7 @@ func (q *Queue) finish(r *Request, a *once.Answer) {
 		q.noteSave(r)
 	}
 	if q.Upset && r.Due != 0 {
-		q.Account.Turns.Excuse(q.Account.Now.Sub(r.Due) + q.Account.Nodes.Timeout)
+		q.Account.Turns.Excuse(q.Account.Now.Sub(r.Due)+q.Account.Nodes.Timeout, r.queuedAt)
 		q.Upset = false
 	}
 	if a.Status != once.Mailed || r.window == nil || !r.window.OfMail { // or it has yet to get through
