@@ -13,8 +13,8 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-// GroupSize is how many requests a Reader takes at once.
-const GroupSize = 2 * partition.GroupSize
+// groupSize is how many requests a Reader takes at once.
+const groupSize = 2 * partition.GroupSize
 
 // Reader takes a link's reads and writes straight from its input, a group at a time: it parses them all, asks for the
 // memory that they will need, and then runs them, most by the short way (plain.go).
@@ -22,8 +22,8 @@ const GroupSize = 2 * partition.GroupSize
 // It stops at anything else: a rarer verb, an untagged command, or a request that is long, incomplete or malformed. The
 // link's session takes that one. A worker's links share one Reader.
 type Reader struct {
-	requests [GroupSize]request
-	args     [16 * GroupSize][]byte
+	requests [groupSize]request
+	args     [16 * groupSize][]byte
 	usedArgs int
 	errands  []*partition.Errand
 
@@ -50,15 +50,15 @@ type request struct {
 // writeSpec stands for all the verbs that a Reader takes, which need the same rights.
 var writeSpec, _ = command.Lookup(append([][]byte{[]byte(once.Write.String())}, make([][]byte, once.Write.HeaderArgs()-1)...))
 
-// Read runs up to so many requests from the start of a link's input, and says how many it took, and how many bytes.
-func (rd *Reader) Read(ln *Link, in []byte, most int) (requests, bytes int) {
-	group := rd.parse(ln, in[:min(len(in), exec.SmallBytes)], most)
+// Read runs a group of requests from the start of a link's input, and says how many it took, and how many bytes.
+func (rd *Reader) Read(ln *Link, in []byte) (requests, bytes int) {
+	group := rd.parse(ln, in[:min(len(in), exec.SmallBytes)])
 	if len(group) > 0 && ln.x.Client.Admit(writeSpec, nil) == "" {
 		partition.LookAhead(rd.errands)
 		requests, bytes = rd.run(ln, group)
 	}
 	clear(rd.args[:rd.usedArgs]) // which would pin the input
-	for i := range min(len(group)+1, GroupSize) {
+	for i := range min(len(group)+1, groupSize) {
 		r := &rd.requests[i]
 		r.tag, r.track, r.errand.Key = nil, nil, nil
 	}
@@ -70,12 +70,14 @@ func (rd *Reader) run(ln *Link, group []request) (requests, bytes int) {
 	ln.mindClient()
 	ln.mindCalm()
 	short := rd.plain.Open(ln.x, &rd.out) && !ln.conn.Revoked()
-	for ; requests < len(group); requests++ {
+	for general := 0; requests < len(group); requests++ {
 		r := &group[requests]
 		if bytes += r.size; short && r.spec != nil && rd.runShort(r) {
 			continue
 		}
-		if ln.Submit(&r.Header, r.args); !ln.HasRoom() || !ln.conn.TakesAnswers() {
+		ln.Submit(&r.Header, r.args)
+		general++ // each of which may take half a millisecond
+		if !ln.HasRoom() || !ln.conn.TakesAnswers() || ln.x.TurnIsOver(general) {
 			requests++
 			break
 		}
@@ -84,9 +86,9 @@ func (rd *Reader) run(ln *Link, group []request) (requests, bytes int) {
 	return requests, bytes
 }
 
-func (rd *Reader) parse(ln *Link, in []byte, most int) (group []request) {
+func (rd *Reader) parse(ln *Link, in []byte) (group []request) {
 	k := ln.x.Env.Keeper()
-	for i := range most {
+	for i := range rd.requests {
 		r := &rd.requests[i]
 		if !rd.cut(r, in) || r.Partition >= k.Copies.Partitions() || !r.findCommand() {
 			return rd.requests[:i]
@@ -94,7 +96,7 @@ func (rd *Reader) parse(ln *Link, in []byte, most int) (group []request) {
 		in = in[r.size:]
 		rd.foresee(ln, k, r)
 	}
-	return rd.requests[:most]
+	return rd.requests[:]
 }
 
 // cut reports whether the input starts with a whole request for a Reader.
