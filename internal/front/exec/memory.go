@@ -35,9 +35,7 @@ func (x *Executor) runMetered(j *Job, call *command.Call, t *partition.Txn, step
 	out.Room, call.HandedOver, call.TookOut, x.owed = x, 0, false, j.Owed
 	call.CountsRemoved = j.Numbered != nil && t.Crowded()
 	err := x.runObserved(j, call, t, steps)
-	if x.popped = 0; call.TookOut {
-		x.popped = max(call.HandedOver, 1)
-	}
+	x.popped = poppedBy(call)
 	if len(x.mail) > 0 {
 		err = x.takeMail(j, t, &out.Buf, len(before), err)
 	}
@@ -57,6 +55,14 @@ func (x *Executor) runMetered(j *Job, call *command.Call, t *partition.Txn, step
 	}
 	out.Buf, x.Op.Needs, x.Lacks = before, max(x.Op.Needs, x.Lacks), 0
 	return errNoRoom
+}
+
+// poppedBy is HeldReply.Popped for a job that has run.
+func poppedBy(call *command.Call) int {
+	if !call.TookOut {
+		return 0
+	}
+	return max(call.HandedOver, 1)
 }
 
 // ErrNoStandingRoom refuses memory that a client could keep for ever.

@@ -29,6 +29,7 @@ type Plain struct {
 	Awaited partition.Awaited
 
 	x        *Executor
+	open     bool
 	request  partition.Request
 	call     command.Call
 	surprise surprise
@@ -55,19 +56,22 @@ func IsPlain(spec *command.Spec) bool {
 	return spec.Scope == command.Keyed && !spec.Blocks() && !spec.Sweeps() || spec.Scope == command.Script
 }
 
-// Open is for the requests that an executor has just read, which may take the short way if it reports true.
+// Open is for the requests that an executor has just read, which may take the short way if it IsOpen.
 // Their replies are appended to out.
-func (p *Plain) Open(x *Executor, out *resp.Writer) bool {
+func (p *Plain) Open(x *Executor, out *resp.Writer) {
 	p.x, p.request.Now, p.request.NowMs = x, x.Request.Now, x.Request.NowMs
 	p.call.Out, p.call.Server, p.call.Channels, p.call.MarginMs = out, x.Env.Commands, &p.surprise, x.Call.MarginMs
 	p.surprise.Channels = x
-	return !x.Env.GeneralWay && !x.Env.Shut.Load() && x.Worker.Txn.Lane != nil
+	p.open = !x.Env.GeneralWay && !x.Env.Shut.Load() && x.Worker.Txn.Lane != nil
 }
+
+// IsOpen reports whether Glance and Run may be called.
+func (p *Plain) IsOpen() bool { return p.open }
 
 // Close lets go of those requests, and of their connection.
 func (p *Plain) Close() {
 	p.x, p.surprise.Channels, p.Job.Steps = nil, nil, nil
-	p.call = command.Call{}
+	p.open, p.call = false, command.Call{}
 }
 
 // Way is how a glance has ended.
@@ -95,7 +99,10 @@ func (p *Plain) Glance(spec *command.Spec, args [][]byte, e *partition.Errand, s
 	if ok && slot < 0 && (!v.Exists() || !e.Shares || c.HasUnsavedChanges()) { // a key that is here belongs here
 		slot, ok = p.slotIn(c, e.Key)
 	}
-	if p.call.Args = args; !ok || !spec.Show(&p.call, v) {
+	out := p.call.Out
+	before := out.Buf
+	if p.call.Args = args; !ok || !spec.Show(&p.call, v) || outgrows(out.Buf, before) {
+		out.Buf = before
 		c.DropGlance()
 		return NotRun
 	}
@@ -119,8 +126,8 @@ func (p *Plain) slotIn(c *partition.Copy, key []byte) (slot int, belongs bool) {
 }
 
 // Run runs Job, whose steps are plain and allowed to the client, and reports whether it could. If so, it has written the
-// reply and set Gate, and writes says whether the job was meant to.
-func (p *Plain) Run(client *command.Client, e *partition.Errand) (done, writes bool) {
+// reply and set Gate.
+func (p *Plain) Run(client *command.Client, e *partition.Errand) (done bool) {
 	w, j, out := p.x.Worker, &p.Job, p.call.Out
 	t, class := &w.Txn, admit.Read
 	if j.Numbered != nil {
@@ -131,11 +138,11 @@ func (p *Plain) Run(client *command.Client, e *partition.Errand) (done, writes b
 	}
 	p.request.Wide = j.isWide()
 	if !e.Copy.BeginPlain(t, j.Slot, class, &p.request) {
-		return false, false
+		return false
 	}
 	if j.Numbered != nil {
 		if turn, _ := t.TakeTurn(j.Numbered, &p.Gate); turn != partition.Runs {
-			return false, false
+			return false
 		}
 	}
 	var began host.Instant
@@ -146,13 +153,13 @@ func (p *Plain) Run(client *command.Client, e *partition.Errand) (done, writes b
 	if !p.runSteps(client, t, e) {
 		out.Buf = before
 		t.Abort(false)
-		return false, false
+		return false
 	}
 	t.Tx.CountCommands(len(j.Steps))
 	hits, misses := t.Tx.Hits, t.Tx.Misses
 	if j.commit(t, false, out.Buf[len(before):], &p.Gate) != nil {
 		out.Buf = before
-		return false, false
+		return false
 	}
 	w.tally.Looked(hits, misses)
 	if w.sampler.skip--; sampled {
@@ -164,13 +171,16 @@ func (p *Plain) Run(client *command.Client, e *partition.Errand) (done, writes b
 	if j.Exec {
 		w.tally.CalledShort(j.spec())
 	}
-	return true, class.Writes()
+	return true
 }
+
+// Popped is for the HeldReply of the job that has just run.
+func (p *Plain) Popped() int { return poppedBy(&p.call) }
 
 // runSteps reports whether the job has met nothing that needs the general way.
 func (p *Plain) runSteps(client *command.Client, t *partition.Txn, e *partition.Errand) bool {
 	j, call, out := &p.Job, &p.call, p.call.Out
-	start, room := len(out.Buf), cap(out.Buf)
+	before := out.Buf
 	j.Access, j.brief, j.short = client.Access, true, true
 	call.Client, call.Tx, call.HandedOver, call.TookOut = client, t.Tx, 0, false
 	out.Room, p.surprise.met = &p.surprise, false
@@ -181,10 +191,12 @@ func (p *Plain) runSteps(client *command.Client, t *partition.Txn, e *partition.
 	if err != nil || p.surprise.met || t.Tx.LeftDue() != nil || t.NeedsBooking() {
 		return false
 	}
-	reply := out.Buf[start:]
-	fits := len(reply) <= SmallBytes && cap(out.Buf) <= max(room, SmallBytes) // or the allowance would have to be asked
-	return fits && !missesScript(j, reply)
+	reply := out.Buf[len(before):]
+	return len(reply) <= SmallBytes && !outgrows(out.Buf, before) && !missesScript(j, reply)
 }
+
+// outgrows reports whether a buffer has grown by memory that the allowance should have been asked for.
+func outgrows(buf, before []byte) bool { return cap(buf) > max(cap(before), SmallBytes) }
 
 // missesScript reports whether a job may have named a script that the node lacks. On a link it must then not run at all.
 func missesScript(j *Job, reply []byte) bool {

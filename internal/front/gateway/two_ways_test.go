@@ -237,3 +237,27 @@ func TestAGlanceShowsNothingThatIsDue(t *testing.T) {
 		c.says("GET k", "_", "HGETALL h", "*[]")
 	}
 }
+
+func TestDirectClientsTakeTheShortWay(t *testing.T) {
+	w := newWorldOf(t, "shop data pw prefix=shop:")
+	c := w.dialFrom(w.clients, w.active("a").Name()+":7000").says("AUTH shop pw", "+OK", "GET shop:{a}", "_")
+	w.wantShortWay("in a pipeline", func() {
+		for range 50 {
+			c.says("SET shop:{a} v", "+OK", "GET shop:{a}", `$"v"`, "GET {a}", "-NOPERM…", "EVAL return(1) 1 shop:{a}", ":1")
+		}
+	})
+}
+
+// The keys of a pipeline are looked ahead to before its SELECT has run.
+func TestTheShortWayFollowsASelectInItsPipeline(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	w.dial().says("SET a zero", "+OK", "SELECT 1", "+OK", "SET a one", "+OK")
+	c := w.dialFrom(w.clients, w.active("a").Name()+":7000")
+	for range 8 {
+		c.says("GET a", `$"zero"`).send("SELECT 1", "GET a").expect("+OK")
+		if reply := c.next().String(); reply != `$"one"` && !strings.HasPrefix(reply, "-MOVED") {
+			t.Fatal(reply)
+		}
+		c.says("SELECT 0", "+OK")
+	}
+}

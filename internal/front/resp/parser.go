@@ -70,7 +70,11 @@ func (p *Parser) Parse(buf []byte) (args [][]byte, n int, err error) {
 	if p.inline = buf[0] != '*'; p.inline {
 		return p.parseInline(buf)
 	}
-	if p.checked > 0 {
+	if p.checked == 0 {
+		if args, n := p.parseShort(buf); n > 0 {
+			return args, n, nil
+		}
+	} else {
 		// Collect the arguments only once all are here, so that each byte is visited twice at most.
 		if n, err := p.scan(buf, p.checked, p.missing, false); n == 0 {
 			return nil, 0, err
@@ -97,6 +101,9 @@ func (p *Parser) ParseNext(buf []byte) (args [][]byte, n int) {
 	if len(buf) == 0 || buf[0] != '*' {
 		return nil, 0
 	}
+	if args, n := p.parseShort(buf); n > 0 {
+		return args, n
+	}
 	count, pos := cutLength(buf, 1)
 	if pos <= 0 || count > p.Limits.Args {
 		return nil, 0
@@ -107,6 +114,25 @@ func (p *Parser) ParseNext(buf []byte) (args [][]byte, n int) {
 		return nil, 0
 	}
 	return slices.Clip(p.args[earlier:]), n
+}
+
+// parseShort is ParseNext for a request of short strings (short.go).
+func (p *Parser) parseShort(buf []byte) (args [][]byte, n int) {
+	count, at := CutShortCount(buf)
+	if at == 0 || count > p.Limits.Args || p.Limits.ArgBytes < ShortBytes {
+		return nil, 0
+	}
+	earlier := len(p.args)
+	if cap(p.args) < earlier+count {
+		p.args = slices.Grow(p.args, count)
+	}
+	args = p.args[earlier : earlier+count : earlier+count]
+	if n = CutShortStrings(buf, at, args); n == 0 || n > p.Limits.RequestBytes {
+		clear(args)
+		return nil, 0
+	}
+	p.args = p.args[:earlier+count]
+	return args, n
 }
 
 // Inline reports whether the last request was a line of words.

@@ -18,10 +18,12 @@ const replyBytes = 256
 
 // request has been parsed, and is still in the input.
 type request struct {
-	args   [][]byte
-	size   int
-	spec   *command.Spec // nil if there are no arguments, or they are no command's
+	args [][]byte
+	size int
+	spec *command.Spec // nil if there are no arguments, or they are no command's
+	// The look-ahead sets these, if it finds a key and a copy.
 	errand partition.Errand
+	slot   int // of the first key
 }
 
 // group is the requests at the start of a session's input. It lasts until the socket is next read.
@@ -92,10 +94,11 @@ func (la *lookahead) add(s *session) {
 		if e.Key = r.spec.FirstKey(r.args); e.Key == nil {
 			continue
 		}
-		if e.Copy, _ = k.Copies.Find(k.Env.Settings.PartitionOf(first + resp.Slot(e.Key))); e.Copy == nil {
+		r.slot = first + resp.Slot(e.Key)
+		if e.Copy, _ = k.Copies.Find(k.Env.Settings.PartitionOf(r.slot)); e.Copy == nil {
 			continue
 		}
-		if r.spec.Write {
+		if e.Glances = r.spec.Glances(); r.spec.Write {
 			e.Bytes = r.size
 		}
 		e.Prefetch()

@@ -69,7 +69,8 @@ func (rd *Reader) Read(ln *Link, in []byte) (requests, bytes int) {
 func (rd *Reader) run(ln *Link, group []request) (requests, bytes int) {
 	ln.mindClient()
 	ln.mindCalm()
-	short := rd.plain.Open(ln.x, &rd.out) && !ln.conn.Revoked()
+	rd.plain.Open(ln.x, &rd.out)
+	short := rd.plain.IsOpen() && !ln.conn.Revoked()
 	for general := 0; requests < len(group); requests++ {
 		r := &group[requests]
 		if bytes += r.size; short && r.spec != nil && rd.runShort(r) {
@@ -142,7 +143,7 @@ func (rd *Reader) foresee(ln *Link, k *keeper.Keeper, r *request) {
 	e.Copy, _ = k.Copies.Find(p) // and not the track's, which may be far from the cache
 	e.Reset()
 	e.ID, e.Bytes, e.Shares = record.RequestID(r.ID), 0, r.Verb == once.Read && r.alone && r.spec.Glances()
-	if r.Verb != once.Read {
+	if e.Glances = e.Shares; r.Verb != once.Read {
 		e.Bytes = r.size
 	}
 	e.Prefetch()

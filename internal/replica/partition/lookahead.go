@@ -26,8 +26,8 @@ type Errand struct {
 	Bytes int
 	// ID is that of a numbered write, or 0.
 	ID record.RequestID
-	// Shares says that it is a glance, which will share a gate.
-	Shares bool
+	// Glances says that it is a glance, and Shares that its reply will share a gate too.
+	Glances, Shares bool
 
 	givenUp bool
 }
@@ -57,7 +57,7 @@ func LookAhead(errands []*Errand) {
 	for _, e := range errands {
 		if keys := e.lock(); keys != nil {
 			e.prefetchRole()
-			keys.PrefetchSelf(!e.Shares)
+			keys.PrefetchSelf(!e.Glances)
 			e.Copy.mu.Unlock()
 		}
 	}

@@ -17,4 +17,9 @@ var _ = area([]bug{
 		family: "databases", odds: unseen,
 		edits: []edit{{"cluster/partmap/database.go", "return m.Database(database).Served", "return false"}},
 	},
+	{
+		name: "short-way-misses-a-select", test: "front/gateway.TestTheShortWayFollowsASelectInItsPipeline",
+		odds:  unseen,
+		edits: []edit{{"front/session/plain.go", "partmap.DatabaseOfSlot(r.slot) != database", "partmap.DatabaseOfSlot(r.slot) < 0*database"}},
+	},
 })
