@@ -25,7 +25,7 @@ func (s *Spec) Glances() bool { return s.glance.show != nil }
 // Show writes the reply for what the command's key holds, of which nothing is due. It reports false, and writes nothing,
 // if that is long or of another type.
 func (s *Spec) Show(c *Call, v store.Value) bool {
-	if v.Exists() && (v.Type() != s.glance.of || !v.Packed() && (s.glance.of != record.String || v.Len() >= resp.LongBytes)) {
+	if v.Exists() && !v.IsShort(s.glance.of, resp.LongBytes) {
 		return false
 	}
 	s.glance.show(c, v)

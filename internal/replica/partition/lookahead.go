@@ -100,7 +100,7 @@ func LookAhead(errands []*Errand) {
 func (e *Errand) lock() *store.Store {
 	c := e.Copy
 	if !e.givenUp && c.mu.TryLock() {
-		if c.lead != nil && !c.keys.Lent() && c.keys.Store != nil {
+		if c.plain.is || c.lead != nil && !c.keys.Lent() && c.keys.Store != nil {
 			return c.keys.Store
 		}
 		c.mu.Unlock()

@@ -2,6 +2,7 @@ package frame
 
 import (
 	"slices"
+	"unsafe"
 
 	"example.com/baton/internal/platform/rank"
 )
@@ -29,4 +30,8 @@ func (q *Queue) isClosed() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return q.closed
+}
+
+func (r Route) equals(other Route) bool {
+	return len(r) == len(other) && (unsafe.SliceData(r) == unsafe.SliceData(other) || slices.Equal(r, other))
 }

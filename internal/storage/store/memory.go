@@ -88,11 +88,11 @@ func (a *Arena) Close() {
 type memory struct {
 	heap       arena.Heap
 	entryBytes int64 // the sizes of all entries, before the heap rounds them up
-	seed       uint64
 	deadNodes  []node
 	deadTables []*table
 	// leftAt is the size of the heap when reclaim last had to leave some garbage, or 0 if it left none.
 	leftAt int64
+	seed   uint64 // last, beside the rest of what Store.Glance needs
 }
 
 // hash is keyed, so that a client cannot choose names that collide.
