@@ -30,6 +30,29 @@ A quarter of the simulator's seeds force the general way, and a test compares th
 | A reader for links, and sheaves | 17,970 |
 | The short way, with glances | 12,430 |
 
+Those are pipelines through a gateway, with no other change. Other work then [made the replicas and streams cheaper](README.md#writes-and-replication), and on top of that:
+
+| Load | Before | After |
+|---|--:|--:|
+| Pipelines through a gateway: sheaves and the short way | 16,330 | 10,340 |
+| Single commands through a gateway: likewise | 20,360 | 14,310 |
+| Direct pipelines: the short way, with a gate for each reply | 12,490 | 9,840 |
+
+A link that is behind now runs 2,048 requests in a turn, where it ran 512. That changes no count, since the meter's batches are fixed. In the prototype it was worth 7 to 11% of the time. Turns still grow only with the backlog.
+
+**The target of 0.42, or 8,000 instructions, was missed:** it is 0.54. This is what remains for a pipelined operation.
+
+| Stage | Instructions | Its dearest parts |
+|---|--:|---|
+| Commands and store | 1,490 | Copying values, finding slots, walking packed hashes |
+| Dispatch and checks | 1,270 | Forty functions, none over 100 |
+| Looking ahead | 1,200 | SipHash 190, locking 300, the prefetches themselves 220 |
+| Parsing | 920 | 65 for each argument, and 75 for each number of a header |
+| Record and frame; answers and gates; scripts | 650; 600; 420 | |
+| Replicas; streams; journal; the rest | 2,080; 790; 550; 280 | |
+
+The prototype was about 1,400 lower in the first four and in answers. It paid for that with a race, unchecked memory and a second `GET`.
+
 ## How it differs from the prototype
 
 The prototype is in [`patches/speed-prototypes-on-the-split.patch`](patches/speed-prototypes-on-the-split.patch).
@@ -50,10 +73,12 @@ After that commit it passed with the same sheaves under 17 seeds. So we take it 
 
 ## What did not pay
 
-These were tried on the prototype, and timed in pairs on the same cores.
+The first two were tried on this code, and the rest on the prototype.
 
 | Design | Result |
 |---|---|
+| Reading a string's header as one word | 294 instructions for 285: Go's checks of slices are most of it |
+| Writing an answer's framing into a fixed array | 205 instructions for 204 |
 | A binary header on links | 120 instructions fewer, and 1.03 of the time |
 | A gateway that sends each partition to one worker | 0.95 to 1.01 of the time, with two workers |
 | Numbering a batch and not each write; a quicker hash; logs that index the frame's bytes | Not built: each was under 2% of the profile |

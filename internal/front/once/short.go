@@ -59,9 +59,9 @@ func cutNumber(in []byte, at int) (n uint64, digits, next int) {
 		return cutLastNumber(in, at)
 	}
 	b, le := (*[room]byte)(in[at:]), binary.LittleEndian
-	if size := b[1] - '0'; size-1 < 8 && le.Uint32(b[:])&^0xff00 == '$'|'\r'<<16|'\n'<<24 {
-		n, bad := eightDigits(le.Uint64(b[4:]), int(size))
-		if bad != 0 || le.Uint16(b[4+size&15:]) != '\r'|'\n'<<8 || b[4] == '0' && size > 1 {
+	if size := b[1] - '0'; size-1 < 8 && le.Uint32(b[:])&^0xff00 == '$'|lineEnd<<16 {
+		n, count := cutDigits(le.Uint64(b[4:]))
+		if count != uint(size) || le.Uint16(b[4+count&15:]) != lineEnd || b[4] == '0' && size > 1 {
 			return 0, 0, 0
 		}
 		return n, int(size), at + 6 + int(size)
@@ -70,10 +70,11 @@ func cutNumber(in []byte, at int) (n uint64, digits, next int) {
 		return cutLastNumber(in, at)
 	}
 	first := int(b[2]-'6') & 3
-	high, bad := eightDigits(le.Uint64(b[5:]), first)
-	middle, worse := eightDigits(le.Uint64(b[5+first:]), 8)
-	low, worst := eightDigits(le.Uint64(b[13+first:]), 8)
-	if n = (high*1e8+middle)*1e8 + low; bad|worse|worst != 0 || b[5] == '0' || n > math.MaxInt64 || le.Uint16(b[21+first:]) != '\r'|'\n'<<8 {
+	high, inHigh := cutDigits(le.Uint64(b[5:]) | 0xff<<(8*first))
+	middle, inMiddle := cutDigits(le.Uint64(b[5+first:]))
+	low, inLow := cutDigits(le.Uint64(b[13+first:]))
+	n = (high*wordLimit+middle)*wordLimit + low
+	if int(inHigh+inMiddle+inLow) != 16+first || b[5] == '0' || n > math.MaxInt64 || le.Uint16(b[21+first:]) != lineEnd {
 		return 0, 0, 0
 	}
 	return n, 16 + first, at + 23 + first
@@ -89,15 +90,6 @@ func cutLastNumber(in []byte, at int) (n uint64, digits, next int) {
 		return n, len(arg[0]), next
 	}
 	return 0, 0, 0
-}
-
-// eightDigits is the value of the first 1 to 8 bytes of a little-endian word. Bad is 0 if they are all digits.
-func eightDigits(word uint64, digits int) (n, bad uint64) {
-	x := (word ^ 0x3030303030303030) << ((64 - 8*digits) & 63)
-	bad = (x | (x + 0x0606060606060606)) & 0xf0f0f0f0f0f0f0f0
-	x = x * (10<<8 + 1) >> 8 & 0x00ff00ff00ff00ff
-	x = x * (100<<16 + 1) >> 16 & 0x0000ffff0000ffff
-	return x * (10000<<32 + 1) >> 32, bad
 }
 
 // AppendDone is Answer.Append for one that is Done, given the digits of its tag.

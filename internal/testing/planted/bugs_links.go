@@ -75,7 +75,7 @@ var _ = area([]bug{
 		edits: []edit{{"storage/store/glance.go", "!isDue(v.deadline, nowMs) && ", ""}},
 	},
 	{
-		name: "plain-for-ever", test: "front/gateway.TestTheShortWayReturnsAfterATransactionAcrossPartitions",
+		name: "plain-for-ever", test: "replica/partition.TestACopyIsPlainOnlyWhileNothingRareGoesOn",
 		family: "pipelines", symptom: "a copy that counts as plain is so|nil pointer",
 		edits: []edit{{"replica/partition/copy.go", "c.plain.is = false", ""}},
 	},
