@@ -56,7 +56,10 @@ var _ = area([]bug{
 	{
 		name: "write-passes-reads", test: "testing/simulation.TestAReadThatIsSentAgainSeesNoLaterWrite",
 		family: "gateway", symptom: "P6 pipeline",
-		edits: []edit{prepend("front/gateway/client/order.go", "func (c *client) awaitsReads(q *queue.Queue) bool {", "if true { return false }")},
+		edits: []edit{
+			prepend("front/gateway/client/order.go", "func (c *client) awaitsReads(q *queue.Queue) bool {", "if true { return false }"),
+			{"front/gateway/client/audit.go", "c.checkGuess()", "_ = c"}, // which would end the run before a client saw it
+		},
 	},
 	{
 		name: "numbered-read-passes-reads", test: "testing/simulation.TestAReadThatIsSentAgainSeesNoMoreThanTheReadBehindIt",

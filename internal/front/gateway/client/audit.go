@@ -45,6 +45,7 @@ func (u *audit) run(w *Worker) {
 // checkReplies asserts what a client's limits, and the order of its commands, rest on.
 func (u *audit) checkReplies(c *client) {
 	invariant.Must(c.head == nil || !c.head.Done, "a reply is given as soon as its turn has come")
+	c.checkGuess()
 	var last *queue.Request
 	var pending, reads, gathers, bytes int
 	for r := c.head; r != nil; last, r = r, r.Next {

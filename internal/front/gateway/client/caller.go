@@ -8,15 +8,23 @@ import (
 // What queues ask of a client. The caller interface says what each is for.
 
 func (c *client) Deliver(r *queue.Request, reply []byte) {
+	if c.guess.open && c.parks(r, reply) {
+		return
+	}
+	c.takeAnswer(r, reply)
+	if len(reply) > smallBytes && !c.Closed() {
+		c.worker.lent.end()
+		c.charge(c.memory()) // at once, or a shared reply could be copied for every client within a round
+	}
+}
+
+// takeAnswer is Answer, by the short way if that will do.
+func (c *client) takeAnswer(r *queue.Request, reply []byte) {
 	if r.Plain && c.isPlain() && isPlainReply(r, reply) {
 		c.give(r, reply)
 		return
 	}
 	c.Answer(r, reply)
-	if len(reply) > smallBytes && !c.Closed() {
-		c.worker.lent.end()
-		c.charge(c.memory()) // at once, or a shared reply could be copied for every client within a round
-	}
 }
 
 func (c *client) Identity() any {

@@ -50,8 +50,7 @@ type client struct {
 	verdict    verdict       // on that
 	waiting    admit.Waiter
 	behind     behind
-	poll       *poll // that its reads wait for, or nil
-	polledTo   int64 // the offset in its input up to which they need no other
+	polling
 
 	caller base.Caller
 	// plain says that nothing is unusual about it (plain.go).
@@ -156,6 +155,9 @@ func (c *client) read() (open, unread bool) {
 
 // act is the second.
 func (c *client) act(unread bool) {
+	if c.guess.open && !c.gone {
+		c.settleGuess(false)
+	}
 	if c.worker.lent.end(); c.Closed() {
 		return
 	}

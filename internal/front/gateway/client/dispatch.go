@@ -126,6 +126,8 @@ func (c *client) judge(st *step) verdict {
 func (c *client) mustWait(st *step) bool {
 	spec := st.spec
 	switch {
+	case c.guess.open && !c.passesGuess(st) && c.awaitsGuess():
+		return true
 	case c.watching > 0 && spec.Name != "watch": // a read of another partition could pass it, and miss a change that the watch misses too
 		return c.WaitFor(c.firstWatch())
 	case c.awaitsGrants(st) && c.waitsInTime(), spec.Scope != command.Keyed && c.compiles(st):
@@ -163,13 +165,17 @@ func (c *client) awaitsTurn(slot int, mayPublish bool) bool {
 
 // waitsInTime looks again soon, unless the client has waited long enough.
 func (c *client) waitsInTime() bool {
-	now := c.worker.Now
-	waited := now.Sub(c.backlogSince)
+	waited := c.worker.Now.Sub(c.backlogSince)
 	if waited >= c.Timeout() || c.account.Nodes.ShutOut() {
 		return false
 	}
-	c.task.RunBy(now.Add(min(time.Millisecond+min(waited, c.worker.Config.Timeout)/8, c.Timeout()-waited)))
+	c.task.RunBy(min(c.nextLook(waited), c.backlogSince.Add(c.Timeout())))
 	return true
+}
+
+// nextLook is when to look again at something that has taken so long.
+func (c *client) nextLook(waited time.Duration) host.Instant {
+	return c.worker.Now.Add(time.Millisecond + min(waited, c.worker.Config.Timeout)/8)
 }
 
 // anySlot gives the commands that have no keys a slot, so that different clients' go to different nodes.

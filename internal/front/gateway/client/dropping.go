@@ -46,12 +46,16 @@ func (c *client) dropped(wrote bool) []byte {
 func (c *client) admitLong(r *queue.Request, reply []byte) []byte {
 	switch {
 	case !mayDrop(r):
-	case c.heldBytes+c.out.Unsent()+len(reply) > smallBytes && c.worker.Hall.budget.isScarce():
+	case c.lacksRoomForReply(reply):
 		return c.dropped(r.Writes())
 	default:
 		r.LongBytes = int32(len(reply))
 	}
 	return reply
+}
+
+func (c *client) lacksRoomForReply(reply []byte) bool {
+	return c.heldBytes+c.out.Unsent()+len(reply) > smallBytes && c.worker.Hall.budget.isScarce()
 }
 
 // listLong comes just before a request's long reply is added to the output.

@@ -70,7 +70,11 @@ func (c *client) restartBacklog() {
 // awaitsReads reports whether a write to a queue must wait, and if so holds the client's input.
 func (c *client) awaitsReads(q *queue.Queue) bool {
 	read := c.readAhead(q)
-	if read != nil && c.account.ClearsBacklog() && c.numberReads(q) {
+	hurries := read != nil && c.account.ClearsBacklog()
+	if (hurries || len(c.guess.parked) > 0) && c.awaitsGuess() {
+		return true
+	}
+	if hurries && c.numberReads(q) {
 		read = nil
 	}
 	c.hot.awaited = read
@@ -86,7 +90,7 @@ func (c *client) awaitsReads(q *queue.Queue) bool {
 // numberReads queues all the client's reads in a queue afresh, with numbers, if one write can pay for that. It reports
 // whether it has. None of its writes is behind them, so they keep their order.
 func (c *client) numberReads(q *queue.Queue) bool {
-	if c.gathers > 0 || q.Late || q.DiskFull {
+	if c.closeRightGuess(); c.guess.open || c.gathers > 0 || q.Late || q.DiskFull {
 		return false
 	}
 	var reads []*queue.Request
@@ -118,11 +122,18 @@ func (c *client) holdFor(read *queue.Request) bool {
 // paysForRead reports whether the next read may be numbered, and if so charges for it. hot says that it is one on a hot key.
 func (c *client) paysForRead(hot bool) bool {
 	bytes := max(c.replyBytes, admit.RequestBytes)
-	if long := c.hot.long != 0 && c.hot.long == c.pipelineSince(); !hot && !long || bytes > c.hot.credit {
+	if !hot && !c.inLongPipeline() || bytes > c.hot.credit {
 		return false
 	}
 	c.hot.credit -= bytes
 	return true
+}
+
+func (c *client) inLongPipeline() bool { return c.hot.long != 0 && c.hot.long == c.pipelineSince() }
+
+// mayNumberRead reports whether the next read, in a slot, is likely to be numbered. It must then not start on a guess.
+func (c *client) mayNumberRead(slot int) bool {
+	return c.hot.write != nil && c.hot.queue == c.account.QueueFor(slot) || c.inLongPipeline()
 }
 
 // partitionFilter is a set of partitions that may seem to have more than it has.
@@ -161,12 +172,14 @@ func (c *client) lastRead(q *queue.Queue) (last *queue.Request) {
 	return last
 }
 
-// mindHotSpot is called for each request before it is queued, and numbers a read as described above.
+// mindHotSpot is called for each request before it is queued, and numbers a read as described above, or adds it to an open guess.
 func (c *client) mindHotSpot(r *queue.Request, q *queue.Queue) {
 	hot := q == c.hot.queue && r.OneValue && c.hot.write != nil && c.replyBytes <= maxHotReplyBytes
 	switch {
 	case r.Verb == once.Write && q == c.hot.queue:
 		c.hot.write = r
+	case r.Verb == once.Read && c.guess.open:
+		r.Guess = c.guess.id
 	case r.Verb == once.Read && c.paysForRead(hot) && c.readAhead(q) == nil:
 		r.Verb, r.OnlyReads = once.Write, true
 	}

@@ -62,6 +62,7 @@ func (c *client) mayWriteEarly() bool {
 func (c *client) WarmForAnswer() {
 	prefetch.Of(&c.out).Write()
 	prefetch.Of(&c.replies).Write()
+	prefetch.Of(&c.guess).Write()
 	prefetch.Of(&c.touched).Write()
 	prefetch.Of(&c.trailing).Write()
 }

@@ -302,6 +302,9 @@ func (c *client) abandon(dueBy host.Instant) {
 	c.sendBundle()
 	worked := c.worked
 	for c.head != nil && c.head.Due <= dueBy && c.giveUpAt() <= dueBy {
+		if wasParked := c.hurryGuess(); wasParked {
+			continue
+		}
 		if r := c.head; r.Gather != nil {
 			r.Gather.Abandon()
 		} else if r.Sending != nil {

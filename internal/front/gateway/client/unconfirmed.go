@@ -12,32 +12,55 @@ type (
 	poll   = pubsub.Poll
 )
 
+// polling is a client's part in that.
+type polling struct {
+	poll     *poll // that its reads need, or nil
+	polledTo int64 // the offset in its input up to which they need no other
+	joined   bool  // the poll will post its task
+	guess    guess
+}
+
 // awaitsSubscriptions is mustWait for a read of keys.
 func (c *client) awaitsSubscriptions(st *step) bool {
 	w := c.worker
 	if w.InNode || st.badKeys != "" && st.badKeys != command.ErrTextCrossSlot { // a node forwards no subscription
 		return false
 	}
-	if w.Hall.relatives.Load() > 0 && c.awaitsRelativesSubscriptions(st) {
+	if w.Hall.relatives.Load() > 0 && (c.awaitsGuess() || c.awaitsRelativesSubscriptions(st)) {
 		return true
 	}
-	return c.awaitsPoll(len(st.text)) || w.Hall.unconfirmed.HoldsUp(c.lookout(), &c.behind, c.state, st.spec, st.args) && c.waitsInTime()
+	if g := &c.guess; g.open && (len(g.parked) > 0 || c.poll.Over(w.Now)) && c.awaitsGuess() {
+		return true
+	}
+	if at := c.Socket.Offset(); at+int64(len(st.text)) > c.polledTo { // a later poll does for an open guess too
+		c.poll, c.polledTo, c.joined = w.pollster.Next(w.Now), at+int64(c.Socket.Buffered()), false
+	}
+	if c.poll != nil && !c.poll.Over(w.Now) && c.joinsGuess(st) {
+		return false
+	}
+	return c.awaitsGuess() || c.awaitsPoll() ||
+		w.Hall.unconfirmed.HoldsUp(c.lookout(), &c.behind, c.state, st.spec, st.args) && c.waitsInTime()
 }
 
-// awaitsPoll reports whether the next command, of so many bytes, has yet to see the end of one that began after it came.
-func (c *client) awaitsPoll(bytes int) bool {
-	w := c.worker
-	if at := c.Socket.Offset(); at+int64(bytes) > c.polledTo {
-		c.poll, c.polledTo = w.pollster.Join(c.task, w.Now), at+int64(c.Socket.Buffered())
+// pollHoldsUp reports whether the client's poll is not over, and if so has it run again when it is.
+func (c *client) pollHoldsUp() bool {
+	if !c.joined {
+		c.poll.Join(c.task)
+		c.joined = true
 	}
+	return c.poll.HoldsUp(c.task, c.worker.Now)
+}
+
+// awaitsPoll reports whether the next command has yet to see the end of one that began after it came.
+func (c *client) awaitsPoll() bool {
 	if c.poll == nil {
 		return false
 	}
-	if c.poll.HoldsUp(c.task, w.Now) {
+	if c.pollHoldsUp() {
 		return true
 	}
 	if c.timedOutAt == c.poll.Began { // a poll must not begin a new hold
-		c.timedOutAt = w.Now
+		c.timedOutAt = c.worker.Now
 	}
 	c.poll = nil
 	return false

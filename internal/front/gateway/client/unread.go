@@ -89,6 +89,7 @@ func (c *client) withdrawTheRest() {
 	for _, r := range rest {
 		r.Queue.Withdraw(r)
 	}
+	c.failParked(errUndelivered)
 	for _, r := range rest { // only now, since a failure may add a letter, and so send a queue
 		c.Fail(r, errUndelivered)
 	}

@@ -66,7 +66,7 @@ func newWorker(g *Hall) (*Worker, error) {
 	w.turns.Start(&w.Thread)
 	w.pool = queue.Pool{Thread: &w.Thread, Turns: &w.turns}
 	w.links = link.Switchboard{Turns: &w.turns, Cluster: &g.Cluster, Worker: w}
-	w.pollster = pubsub.Pollster{Workers: g.Config.Workers, Timeout: g.Config.Timeout}
+	w.pollster = pubsub.Pollster{List: &g.unconfirmed, Workers: g.Config.Workers, Timeout: g.Config.Timeout}
 	l.SetBatcher(w)
 	if g.Config.Users().Open() {
 		l.Do(func() { w.Account(link.Login{User: auth.DefaultUser}).Nodes.Join() }) // for good, so that the first client finds links

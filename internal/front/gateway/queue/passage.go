@@ -15,6 +15,9 @@ type Passage struct {
 	queuedAt, sentAt host.Instant // the second is 0 while it is unsent
 }
 
+// LastQueue returns the one that it is in, or last was.
+func (p *Passage) LastQueue() *Queue { return p.through }
+
 // setback is what last made a queue send its requests again.
 type setback struct {
 	cause string

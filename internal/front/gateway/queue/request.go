@@ -59,6 +59,7 @@ type core struct {
 	MayPop bool
 	// MayPublish says that one of its commands may (client/publisher.go).
 	MayPublish bool
+	Guess      uint8 // the id of the one on which it has started, or 0 (client/guess.go)
 	Due        host.Instant
 	Worked     time.Duration // its client's, when it began
 
