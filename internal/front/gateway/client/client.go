@@ -155,7 +155,7 @@ func (c *client) read() (open, unread bool) {
 
 // act is the second.
 func (c *client) act(unread bool) {
-	if c.guess.open && !c.gone {
+	if c.guess.open {
 		c.settleGuess(false)
 	}
 	if c.worker.lent.end(); c.Closed() {

@@ -133,13 +133,21 @@ func (c *client) parks(r *queue.Request, reply []byte) bool {
 	g.parked = append(g.parked, parkedRead{r, len(r.Buf)})
 	r.Buf, c.heldBytes = host.AppendLong(r.Buf, reply), c.heldBytes+len(reply)
 	if len(g.parked) == 1 {
-		c.wakeToSettle()
+		c.worker.parkers = append(c.worker.parkers, c)
 	}
 	if c.heldBytes >= smallBytes {
 		c.worker.lent.end()
 		c.charge(c.memory())
 	}
 	return true
+}
+
+// settleGuesses comes after the worker has done its own part of their polls, so many replies leave in the round that parked them.
+func (w *Worker) settleGuesses() {
+	for _, c := range w.parkers {
+		c.settleGuess(false)
+	}
+	w.parkers = slices.Delete(w.parkers, 0, len(w.parkers))
 }
 
 // takeReply leaves a parked read with only its command.
@@ -152,6 +160,9 @@ func (c *client) takeReply(p parkedRead) (reply []byte) {
 // settleGuess does all that can be done for an open one. Lost reads that are out of time wait for no subscription.
 func (c *client) settleGuess(outOfTime bool) {
 	g := &c.guess
+	if !g.open || c.gone {
+		return
+	}
 	if !g.lost && !c.poll.Over(c.worker.Now) {
 		if len(g.parked) > 0 {
 			c.wakeToSettle()

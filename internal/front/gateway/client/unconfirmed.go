@@ -66,7 +66,7 @@ func (c *client) awaitsPoll() bool {
 	return false
 }
 
-// startPoll ends a round.
+// startPoll comes after a round's commands have started.
 func (w *Worker) startPoll() {
 	if done := w.pollster.Start(); done != nil {
 		w.afterInput(done)

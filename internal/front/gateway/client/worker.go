@@ -26,6 +26,7 @@ type Worker struct {
 	// What has something to write, or to see to, at the end of the round.
 	touchedClients []*client
 	heard          []heard
+	parkers        []*client // that have begun to park replies
 	pollster       pubsub.Pollster
 	surveyor       surveyor
 
@@ -106,11 +107,13 @@ func (w *Worker) StartRound() { w.BeginRound() }
 func (w *Worker) EndRound() {
 	w.actOnHeard()
 	w.turns.ServeLines()
-	for len(w.links.Touched)+len(w.touchedClients) > 0 {
+	w.startPoll()
+	w.EndInput() // polls need not wait for the replies to be written, which is most of a round
+	for len(w.links.Touched)+len(w.parkers)+len(w.touchedClients) > 0 {
 		w.links.Finish()
+		w.settleGuesses()
 		w.finishClients()
 	}
-	w.startPoll()
 	if w.turns.Line.Waiting+len(w.turns.Opened) > 0 {
 		w.turns.Task.Post()
 	}
