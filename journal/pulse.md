@@ -35,6 +35,8 @@ Two other clocks ran out before that:
 - An active gives a direct client `UNKNOWN` a second after a replica fell silent. While a peer is late, the copies get the longest slack.
 - A node's forwarder waited 1 s. It passed on a calm network, and left writes in doubt with 10 ms of delay. It now waits as long as a gateway.
 
+The first version took any change in the oldest waiting write for work. A reset connection changes it too, so a hung node was borne for 2 s, and a simulated run failed. Only an answer from its workers counts now.
+
 Bearing only 0.8 s would have needed neither change, but lost a controller in one run of four (below).
 
 **A pulse must not excuse a broken path.** A firewall may drop TCP and pass UDP. So each answer counts the node's heartbeats, and once three more have been sent and none has come, it earns no time.

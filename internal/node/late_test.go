@@ -112,14 +112,38 @@ func TestALateNodeKeepsItsRoles(t *testing.T) {
 	})
 }
 
+// The watchdog takes a loop that waits for a core between two tasks for idle.
+func TestANodeWhoseWorkersGoOnIsBorneForLonger(t *testing.T) {
+	f := newFleet(t, 3, 16)
+	hosts := map[*fleetNode]*starvedWorker{}
+	for _, n := range f.nodes {
+		hosts[n] = &starvedWorker{Host: n.meter.Host, loops: 1} // so that the control loop is the one
+		n.meter.Host = hosts[n]
+	}
+	s := f.await("formed", time.Minute, 100*ms, func(s *admin.Status) bool { return s.Settled })
+	victim := f.nodes[slices.IndexFunc(f.nodes, func(n *fleetNode) bool { return n.Name != s.Controller })]
+	failures, _ := f.writers(victim)
+	hosts[victim].wait = 1700 * ms
+	f.run(100 * ms)
+	hosts[victim].wait = 0
+	f.run(2 * time.Second)
+	if f.expectNoChange(); len(*failures) > 0 {
+		t.Errorf("writes got %q", *failures)
+	}
+}
+
 func TestAHungNodeWithAPulseLeavesNoWriteInDoubt(t *testing.T) {
-	for name, before := range map[string]func(*fleet){
-		"calm":   func(*fleet) {},
-		"queued": func(f *fleet) { f.queue(2*ms, 15*ms) },
+	for name, before := range map[string]func(*fleet, *fleetNode){
+		"calm":   func(*fleet, *fleetNode) {},
+		"queued": func(f *fleet, _ *fleetNode) { f.queue(2*ms, 15*ms) },
+		// The writes that waited for it then wait on other connections, which is no sign of work.
+		"its connections are reset": func(f *fleet, victim *fleetNode) {
+			f.world.After(1500*ms, func() { victim.process.ResetConnections(1) })
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			onEither(t, func(f *fleet, victim *fleetNode) {
-				before(f)
+				before(f, victim)
 				failures, longest := f.writers(victim)
 				victim.process.Starve()
 				if f.run(2 * time.Second); !f.dropped(victim) || len(*failures) > 0 {

@@ -28,7 +28,7 @@ type Config struct {
 	Timeout       time.Duration // the least that a peer may keep something waiting; measured delays raise it
 	SteadyTimeout time.Duration // takes its place under a steady load that meets no delays
 	MostSlack     time.Duration // by which they may raise it; the rest of a failover needs two thirds of a gateway's timeout
-	Late          time.Duration // that a peer whose pulse answers may do no work; a failover must follow within a gateway's timeout
+	Late          time.Duration // that a peer whose pulse answers may do no work
 	LateAtWork    time.Duration // that it may send no heartbeat, while it does acknowledge writes
 	Silence       time.Duration // the least that a peer may be silent while nothing waits for it
 	Doubt         time.Duration // the same, for a node that hears none of its peers
@@ -76,6 +76,9 @@ type Config struct {
 	Stuck time.Duration // that a loop may spend on one task
 }
 
+// longestLate is two thirds of a gateway's usual timeout.
+const longestLate = 1200 * time.Millisecond
+
 // New returns the durations for a node's two settings. Neither changes anything that its peers expect
 // of it, such as how often it sends heartbeats, so nodes need not agree on them.
 func New(failureTimeout, rebuildAfter time.Duration) *Config {
@@ -85,7 +88,7 @@ func New(failureTimeout, rebuildAfter time.Duration) *Config {
 	return &Config{
 		Beat: 37500 * time.Microsecond, RestBeat: 65625 * time.Microsecond, RestAfter: s, RestRound: 500 * ms, FlowRound: 100 * ms, Doze: 4 * ms, Lease: 16 * ms,
 		Timeout: timeout, SteadyTimeout: failureTimeout, MostSlack: 550 * ms, Doubt: silence + 900*ms, Silence: silence, Jitter: 10 * ms, StallHalfLife: 3 * s, CongestedTrip: 30 * ms, FirstContact: s,
-		Late: 1200 * ms, LateAtWork: 2 * s,
+		Late: longestLate, LateAtWork: 2 * s,
 		SlowDelay: timeout, StrikeGap: 150 * ms, StrikeMemory: 1200 * ms, HungSync: s,
 		Redial: max(1500*ms, silence), IdleConnection: max(5*s, silence), Resend: s, Call: 3 * s,
 		Election: 300 * ms, Stagger: 30 * ms, Candidacy: 750 * ms, Canvass: 50 * ms, LeaderReport: 200 * ms, ElectionStall: 2 * s,
@@ -121,6 +124,7 @@ func (c *Config) Check() error {
 		{c.Silence, c.Unreported, "Silence <= Unreported", "reports, which go with heartbeats, would come too late"},
 		{c.SteadyTimeout, c.Timeout, "SteadyTimeout <= Timeout", "a steady load would make a node more patient"},
 		{c.Timeout, c.Silence, "Timeout <= Silence", "waiting for a peer would make a node more patient"},
+		{c.Late, longestLate, "Late <= 1.2 s", "gateways would give up on a hung node before it was failed over"},
 		{c.Late, c.LateAtWork, "Late <= LateAtWork", "work would count against a late peer"},
 		{c.LateAtWork + c.Report, c.Unreported, "LateAtWork + Report <= Unreported", "the controller would give up on a late node before its peers"},
 		{2 * c.Beat, c.StrikeGap, "2 Beat <= StrikeGap", "one stall would earn two strikes"},

@@ -33,8 +33,12 @@ func (l *Lateness) Shown(heardAt, asked host.Instant, beats uint64) bool {
 type lateness struct {
 	answers  Lateness
 	pulsedAt host.Instant // when its pulse last showed it to be late, or 0
-	workedAt host.Instant // when it last acknowledged a write
+	workedAt host.Instant // when one of its workers last answered
 }
+
+// Worked says when one of the peer's workers last answered. That a write has stopped waiting for it shows no work, since
+// the link may have broken.
+func (p *Peer) Worked(at host.Instant) { p.workedAt = at }
 
 // Pulsed takes an answer of the peer's pulse.
 func (p *Peer) Pulsed(asked host.Instant, beats uint64, now host.Instant) {

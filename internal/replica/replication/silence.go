@@ -42,13 +42,23 @@ func (ls *Links) Jammed(id partmap.NodeID) bool {
 	return s != nil && s.jammed.Load()
 }
 
+// AnsweredAt is when one of a node's workers last answered this one's link, or 0.
+func (ls *Links) AnsweredAt(id partmap.NodeID) host.Instant {
+	if s := ls.sender(id); s != nil {
+		return host.Instant(s.answeredAt.Load())
+	}
+	return 0
+}
+
 // watch is what a sender knows of its link's health.
 type watch struct {
 	listening
-	jammed atomic.Bool
+	jammed     atomic.Bool
+	answeredAt atomic.Int64
 }
 
-func (w *watch) heard() {
+func (w *watch) heard(now host.Instant) {
+	w.answeredAt.Store(int64(now))
 	if !w.answered {
 		w.jammed.Store(false)
 	}
