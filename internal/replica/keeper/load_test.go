@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -59,5 +60,22 @@ func TestAJournalThatSpansTooLongForOneSegmentIsNotCarried(t *testing.T) {
 	}
 	if !k.mayCarry([]frame.Entry{at(5000), at(6000)}) || k.mayCarry([]frame.Entry{at(5000), at(6001)}) {
 		t.Error("the bound is not an eighth of the age")
+	}
+}
+
+// A fill may ask a node that has just restarted, since it was the active before.
+func TestASnapshotThatIsAskedForBeforeItsCopyLoadsIsNotDamaged(t *testing.T) {
+	r := newRig(t, 1)
+	defer r.close()
+	r.boot(false)
+	r.work(300)
+	r.runFor(1 << 20)
+	r.machine.PowerCut()
+	r.later = true
+	check(r.open())
+	for _, c := range r.keeper.Copies.All() {
+		if _, err := c.OpenSnapshot(r.keeper.disk, 1); !errors.Is(err, partition.ErrEpochChanged) {
+			t.Errorf("partition %d: %v", c.ID(), err)
+		}
 	}
 }
