@@ -267,6 +267,15 @@ func TestALinkThatSuddenlySlowsLeavesNoWriteInDoubt(t *testing.T) {
 	}
 }
 
+func TestASurgeThroughManyGatewaysOnSlowNodesLeavesNoWriteInDoubt(t *testing.T) {
+	r := newRush(t, 64, format.Latest)
+	r.start(rushIncrement, 1, phase{0.3, time.Second}, phase{2, 4 * time.Second})
+	for step := range 4 {
+		r.at(time.Duration(3+step)*500*ms, func() { r.bottlenecks[1].PerByte = rushByteTime * time.Duration(2*(step+1)) })
+	}
+	r.finish()
+}
+
 // Each of these makes every write take longer than the time that a gateway lets it spend in queues.
 var slowWays = map[string]struct {
 	leastShare float64
