@@ -55,6 +55,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [shared-loans](shared-loans.md): How one home's transactions share a hot key that is lent, and so their syncs
 - [rivals-and-faults](rivals-and-faults.md): Why contended transactions were refused around faults, and the one refusal that the checker excuses
 - [transactions-at-the-gateway](transactions-at-the-gateway.md): Lanes, order and the choice of a home for transactions across partitions
+- [credit](credit.md): How any number of gateways share a node in a surge
 - [gateway-overload](gateway-overload.md): How a gateway shares itself out in a surge, and when it refuses
 - [shared-reads](shared-reads.md): How identical reads of a hot key share one request, and stay linearizable
 - [gateway-crashes](gateway-crashes.md): Keeping connections through a gateway's crash, and what that costs

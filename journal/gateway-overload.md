@@ -1,5 +1,7 @@
 # A gateway under overload
 
+[Credit](credit.md) has since replaced the sizes of the light windows.
+
 ## The problem
 
 With 1,000 pipelines at four times its capacity, a gateway served 9% of that capacity, left 77,000 writes in doubt, and served next to nothing 4 s after the surge. A round started up to 512 commands for every client, but read each link once. So commands timed out, and their queues took that for an outage.
