@@ -58,6 +58,11 @@ The same load on 36 nodes and three cores, with the same seeds for each build:
 | Borne for 0.8 s | 4 | 1 | 0 | 0.61–0.77 |
 | Borne for 1.2 s | 5 | 0 | 0 | 0.66–0.92 |
 
+Five more seeds ran on the final code while other work crowded the whole machine, with pauses of up to 1.2 s, and no old build beside them. They had **one false failover and one new controller** between them,
+and a freeze took 0.5 to 2.2 s to find. That node had been silent for over 2 s, which no limit under a gateway's timeout can bear. That controller was found slow, and resigned. "Slow" verdicts remain, at 0 to 3 a run.
+
+The slowest request at a kill and a freeze could not be compared: the machine was so noisy that calm trials took up to 350 ms. In the simulator both keep their old limits, and a stopped process's pulse earns it nothing.
+
 Four nodes ran flat out for 15 s, some in control groups with a tenth of a core each. Each cell has three runs.
 
 | Under the quota | Changes of roles before | After | Thousands served a second before | After |
@@ -76,3 +81,22 @@ So a lone node that keeps using up its quota now sets the cluster's pace, where 
 | Only TCP is cut | as at a cut | 0.15–0.17 s |
 
 A quota that is set after the start is not seen. A host that stops a whole machine stops its pulse, and macOS has none.
+
+## Around it
+
+**A node that flaps.** One with 3% of a core, by a quota set after its start, was refilled and failed over every 2 to 3 s, since a failure always kept it out for 2 s. That now grows to 8 and 30 s if it had been let in again.
+On a scripted controller it is let in at most 7 times a minute, against 30. Of nine real nodes it was marked down 6 times in 40 s, against 12 and 13, in one run each.
+
+That last run, on the crowded machine, also had **23 writes in doubt and 50,000 refused**, where the two before had no error. The node got all its roles back, and was not found slow for 8 s. Its peers were 100 to 200 ms late themselves, which raises the yardstick.
+Its pulse may have helped it too, since that runs first whenever the quota lets anything run. This was not traced, nor repeated with the old build under the same noise.
+
+**Consumers' dials.** In an overload some request has always just become late, so a consumer dialled a feed 20 times a second. The pace now follows how long any has been late, down to 4 a second. The first second is as for one late request.
+
+**A lost zone** is one of several nodes, all down. It gets 30 grace periods, since a cut of 10 s began to copy a third of the data into zones that had just taken on its load. The price is five minutes on two copies.
+Once one node is back the others get a minute, or they would all be rebuilt while they started. Status stays unhealthy after a rebuild, since two copies then share a zone.
+
+## Not built
+
+- **Voters without copies that stand first.** In the prototype such a controller had false failovers whenever late nodes were borne for only 1.2 s, and that is the limit that ships. It was not tried again.
+- **Resigning for slow commits, and a yardstick that counts stalls of over 60 ms.** The one controller that was replaced above resigned for its slow heartbeats, so these come next. `TestAPostThatSlowsWhoeverHoldsItIsNotPassedRound` requires such a resignation today.
+- The two known issues in `node/short_of_cores_test.go` starve their nodes with `Pause`, which stops the pulse too. They should get twins with `Starve`.

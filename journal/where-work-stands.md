@@ -40,3 +40,9 @@ None has begun. `scripts/cost` counts instructions, and `go run ./benchmarks ons
 ## Features
 
 Buckets and old RDB files are done. The standby, tracking, eviction, the audit trail, the dashboard, defaults that fit a container, and the cut of the manual have not begun.
+
+## Large clusters
+
+- [The pulse](pulse.md) has not run on more than 36 real nodes, nor across machines. The slowest request at a kill and a freeze needs a quiet machine, old beside new.
+- Not traced: a node with 3% of a core kept its roles for 8 s on a crowded machine, and 23 writes were left in doubt.
+- No second reader yet: `strandedLoan` seeds its gateway with a node that has no copy, and the simulator has the fault of starvation.
