@@ -57,6 +57,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [transactions-at-the-gateway](transactions-at-the-gateway.md): Lanes, order and the choice of a home for transactions across partitions
 - [credit](credit.md): How any number of gateways share a node in a surge
 - [gateway-overload](gateway-overload.md): How a gateway shares itself out in a surge, and when it refuses
+- [early-reads](early-reads.md): How a read starts before the poll for subscriptions has ended, and runs again if it must
 - [shared-reads](shared-reads.md): How identical reads of a hot key share one request, and stay linearizable
 - [gateway-crashes](gateway-crashes.md): Keeping connections through a gateway's crash, and what that costs
 - [gateway-speed](gateway-speed.md): The gateway's roofline, and what was changed to approach it

@@ -40,6 +40,8 @@ The old poll also took one round for all of a worker's sockets, though a round t
 | 8 workers on cores of their own | 240 (236 to 244) | 223 (218 to 228) |
 | The same with 16 connections | 15.8 (15.3 to 16.2) | 13.7 (13.5 to 14.4) |
 
+Reads have since [come to start before their poll ends](../early-reads.md), which wins most of that back.
+
 **What is left.** Nothing orders two gateways, and nothing can. Let gateway A be frozen, while B serves the `GET` and then the result's `SET` and `PUBLISH`. B must answer those, since A may be dead. In one run the caller's `SUBSCRIBE` was sent to A before the `GET`, and is delayed on its way until after the `PUBLISH`. In the other it is sent only after that. All servers see the same in both. So the subscriber either misses the result in the first, or hears an old message in the second, by any length of time. `TestKnownIssueAReadPassesASubscriptionOnAnotherGateway` shows it.
 
 That proof does not cover a caller whose two connections go [straight to one node](read-passed-a-subscription-on-a-node.md).
