@@ -18,7 +18,8 @@ func Slot(key []byte) int {
 
 // crcTables[k][b] is the CRC of byte b followed by k zeros. With them eight
 // look-ups are independent, where a byte at a time makes each wait for the last.
-var crcTables = func() (t [8][256]uint16) {
+var crcTables = func() *[8][256]uint16 {
+	t := new([8][256]uint16)
 	for b := range 256 {
 		crc := uint16(b) << 8
 		for k := range t {
@@ -33,7 +34,7 @@ var crcTables = func() (t [8][256]uint16) {
 
 // crc16 is CRC-16/XMODEM.
 func crc16(b []byte) (crc uint16) {
-	t := &crcTables
+	t := crcTables
 	if len(b) < 8 {
 		for _, c := range b {
 			crc = crc<<8 ^ t[0][c^byte(crc>>8)]

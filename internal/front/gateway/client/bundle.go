@@ -130,10 +130,12 @@ func (b *bundle) add(r *queue.Request) {
 
 // sendBundle closes the client's open bundle, if it has one.
 func (c *client) sendBundle() {
-	b := c.bundle
-	if b == nil {
-		return
+	if c.bundle != nil { // so that the usual case is inlined
+		c.closeBundle(c.bundle)
 	}
+}
+
+func (c *client) closeBundle(b *bundle) {
 	c.bundle = nil
 	carrier := b.members[0]
 	home := carrier.Kind.Slot()

@@ -56,6 +56,7 @@ type client struct {
 	// plain says that nothing is unusual about it (plain.go).
 	plain   bool
 	touched bool
+	parsed  bool // its parser may hold arguments
 	// stalled says that a whole command may be waiting in the input. backlogSince is since when that has been so.
 	stalled      bool
 	backlogSince host.Instant
@@ -244,7 +245,7 @@ func (c *client) startCommands() (drained bool) {
 	}
 	for !c.Closing() {
 		if len(c.Socket.Input()) == 0 {
-			c.call.Args, _, _ = c.Parser.Parse(nil) // which lets go of the last command's buffer
+			c.forgetArguments()
 			break
 		}
 		if !c.hasRoom() {
@@ -255,6 +256,7 @@ func (c *client) startCommands() (drained bool) {
 			continue
 		}
 		c.leaveShortWay()
+		c.parsed = true
 		c.LimitRequests(c.state.Rights)
 		args, size, err := c.Parser.Parse(c.Socket.Input())
 		switch {
@@ -276,6 +278,14 @@ func (c *client) startCommands() (drained bool) {
 		}
 	}
 	return true
+}
+
+// forgetArguments lets go of the last command's buffer.
+func (c *client) forgetArguments() {
+	if c.parsed {
+		c.parsed = false
+		c.call.Args, _, _ = c.Parser.Parse(nil)
+	}
 }
 
 func (c *client) Touch() {
@@ -355,7 +365,10 @@ func (c *client) sleep(deadline host.Instant) {
 
 // memory is what the budget counts. An input buffer that the socket may keep is free.
 func (c *client) memory() int {
-	bytes := c.heldBytes + c.multi.bytes() + c.pop.bytes() + cap(c.out.Buf)
+	bytes := c.heldBytes + cap(c.out.Buf)
+	if !c.plain {
+		bytes += c.multi.bytes() + c.pop.bytes()
+	}
 	if input := c.Socket.InputBytes(); input > c.Socket.KeptBytes() {
 		bytes += input
 	}
@@ -471,7 +484,7 @@ func (c *client) closeSocket() {
 	}
 	c.EndParting()
 	if c.Parting() {
-		c.call.Args, _, _ = c.Parser.Parse(nil)
+		c.forgetArguments()
 		return
 	}
 	if c.Socket != nil {

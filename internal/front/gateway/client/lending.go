@@ -32,10 +32,12 @@ func (c *client) borrowOutbox(bytes int) {
 
 // end writes the borrower's output, and swaps the buffers back. It accepts a worker that has made no loan.
 func (l *lentOutbox) end() {
-	c := l.to
-	if c == nil {
-		return
+	if l.to != nil { // so that the usual case is inlined
+		l.takeBack(l.to)
 	}
+}
+
+func (l *lentOutbox) takeBack(c *client) {
 	if l.to = nil; c.Closed() {
 		l.buf = nil
 		return

@@ -62,13 +62,7 @@ type Queue struct {
 	flyingBytes int
 	serial      uint64
 	sentIn      uint64 // of its last sending
-	twins       twins
 	light       admit.Window
-	mailing     admit.Window
-	lanes       lanes // for the crossings that have their home here
-	Letters     letters
-	Waiters     map[uint64]Pop      // that have a place on the node, by tag
-	inquiries   map[uint64]*inquiry // likewise
 
 	ID, Floor, nextNumber uint64 // the id is 0 until one is open
 	opening               bool
@@ -85,17 +79,27 @@ type Queue struct {
 	DiskFull bool
 	// lackRoom has the tags of the requests behind it that have been refused for that too, since reads last passed.
 	lackRoom   map[uint64]bool
-	recall     recall
 	running    running
-	setback    setback
 	saves      saves
 	AnsweredAt host.Instant
 	outage     outage
 	pause      time.Duration // the last, or 0 if there has been an answer since
 	admit.Pressure
 
-	task              *loop.Task
 	resumeAt, floorAt host.Instant // or 0
+
+	// A plain request uses only the start of this, and nothing behind it unless its key is hot (warm.go).
+	recall recall
+
+	twins     twins
+	setback   setback
+	task      *loop.Task
+	mailing   admit.Window
+	lanes     lanes // for the crossings that have their home here
+	Letters   letters
+	Waiters   map[uint64]Pop      // that have a place on the node, by tag
+	inquiries map[uint64]*inquiry // likewise
+	_         [96]byte            // which makes an odd number of whole cache lines, so that queues use all the cache's sets
 }
 
 // Add puts a request at the end, and sends it if it can.

@@ -1,6 +1,8 @@
 package queue
 
 import (
+	"unsafe"
+
 	"example.com/baton/internal/front/gateway/admit"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/platform/prefetch"
@@ -30,28 +32,39 @@ func (a *Account) warmFor(answers []once.Answer) {
 	for i, q := range queues[:len(answers)] {
 		if q != nil {
 			heads[i] = q.Head
-			prefetch.Of(q.Head).Write()
+			q.Head.warm()
 		}
 	}
+	var last Client
 	for i, r := range heads[:len(answers)] {
 		if r != nil {
-			prefetch.Of(r.After).Write()
-			prefetch.Of(r.Next).Write()
+			r.After.warm()
+			r.Next.warm()
 			prefetch.Start(r.Buf, min(len(answers[i].Bytes), WarmBytes)).Write()
-			if r.Client != nil {
-				r.Client.WarmForAnswer()
+			if r.Client != nil && r.Client != last {
+				last = r.Client
+				last.WarmForAnswer()
 			}
 		}
 	}
 }
 
-func (q *Queue) warm() { prefetch.Of(q).Write() }
+func (q *Queue) warm() {
+	prefetch.Write(q, int(unsafe.Offsetof(q.recall)+unsafe.Offsetof(q.recall.void)))
+}
+
+// warm accepts nil.
+func (r *Request) warm() {
+	if r != nil {
+		prefetch.Write(r, int(unsafe.Sizeof(r.core)))
+	}
+}
 
 // WarmNext is for a request whose turn to be released is next. It accepts nil.
 func (r *Request) WarmNext() {
 	if r != nil && r.Done {
 		prefetch.Start(r.Buf, min(len(r.Buf), WarmBytes)).Write()
-		prefetch.Of(r.Next).Write()
+		r.Next.warm()
 	}
 }
 
@@ -60,7 +73,7 @@ func (a *Account) WarmForSlot(slot int) (q *Queue) {
 	if a != nil && a.Queues != nil && slot >= 0 {
 		q = &a.Queues[a.Nodes.Settings.PartitionOf(slot)]
 		q.warm()
-		prefetch.Of(&a.Turns.ReplySizes[admit.KindOf(slot, false)]).Write()
+		prefetch.Write(&a.Turns.ReplySizes[admit.KindOf(slot, false)], 1)
 	}
 	return q
 }
