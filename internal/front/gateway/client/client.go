@@ -29,30 +29,10 @@ const (
 
 // client is one connection. It reads commands, starts them, and writes their replies.
 type client struct {
-	worker *Worker
-	task   *loop.Task
-	conn.Conn
-	out   base.Outbox
-	state *command.Client
-	replies
-
-	account    *queue.Account // nil until it has logged in
-	multi      transaction
-	crossings  []*queue.Crossing // that may not be over, oldest first
-	bundle     *bundle           // that is open, or nil
-	desk       desk
-	consumer   base.Consumer // nil until it sends CHANGES.CONSUME
-	subscriber *topics.Subscriber
-	changes    *changeRun // nil until it sends one
-	pop        *blockedPop
-	call       command.Call
-	starting   *command.Spec // the command in call
-	verdict    verdict       // on that
-	waiting    admit.Waiter
-	behind     behind
-	polling
-
-	caller base.Caller
+	// The fields stand in the order in which a plain command stops needing them: first those for its answer (phases.go).
+	worker  *Worker
+	task    *loop.Task
+	account *queue.Account // nil until it has logged in
 	// plain says that nothing is unusual about it (plain.go).
 	plain   bool
 	touched bool
@@ -60,20 +40,40 @@ type client struct {
 	// stalled says that a whole command may be waiting in the input. backlogSince is since when that has been so.
 	stalled      bool
 	backlogSince host.Instant
+	corkedAt     host.Instant
+	out          base.Outbox
+	replies
+	polling
+
+	conn.Conn
+	state      *command.Client
+	starting   *command.Spec // the command in call
+	verdict    verdict       // on that
+	waiting    admit.Waiter
+	behind     behind
+	caller     base.Caller
+	bundle     *bundle // that is open, or nil
+	subscriber *topics.Subscriber
+	changes    *changeRun // nil until it sends one
+	pop        *blockedPop
+	charged    int64
+	chargedAs  holding
 	// busy says that the client is blocked in a pop, or another thread is working for it. compiled says that a thread has
 	// compiled the next command's script.
 	busy, compiled bool
-	compileErr     error
-
-	corkedAt  host.Instant
-	charged   int64
-	chargedAs holding
-	upload    upload
-
-	move     move
-	surveyed surveyed
-	trailing trailing
 	ending
+	move move
+
+	// A plain command needs none of these.
+	call       command.Call
+	multi      transaction
+	crossings  []*queue.Crossing // that may not be over, oldest first
+	desk       desk
+	consumer   base.Consumer // nil until it sends CHANGES.CONSUME
+	compileErr error
+	upload     upload
+	surveyed   surveyed
+	trailing   trailing
 }
 
 func newClient(w *Worker, p *port, id uint64, addr string) *client {
@@ -95,7 +95,7 @@ func (c *client) attach(raw host.Conn) {
 		c.close()
 		return
 	}
-	c.task.Uses(prefetch.Of(c))
+	c.task.Uses(c.plainPart())
 	c.task.Uses(prefetch.Of(c.Socket))
 	c.task.Uses(prefetch.Of(c.state))
 	c.HeardAt = c.worker.Now

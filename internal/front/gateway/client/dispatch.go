@@ -356,6 +356,11 @@ func (st *step) addTo(r *queue.Request) {
 		r.AddCommand(st.args)
 		return
 	}
+	r.Args += 1 + len(st.args)
+	if len(st.args) < 10 { // the client's own digit then serves as the count
+		r.Buf = host.AppendLong(append(r.Buf, "$1\r\n"...), st.text[1:])
+		return
+	}
 	bulks := st.text[bytes.IndexByte(st.text, '\n')+1:]
-	r.Buf, r.Args = host.AppendLong(once.AppendNumber(r.Buf, uint64(len(st.args))), bulks), r.Args+1+len(st.args)
+	r.Buf = host.AppendLong(once.AppendNumber(r.Buf, uint64(len(st.args))), bulks)
 }

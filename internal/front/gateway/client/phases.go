@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"unsafe"
 
 	"example.com/baton/internal/front/gateway/queue"
 	"example.com/baton/internal/platform/prefetch"
@@ -59,18 +60,15 @@ func (c *client) mayWriteEarly() bool {
 	return !c.Closed() && !c.out.Blocked && c.subscriber == nil && c.sounding == pauses && !c.leaving() && !c.invited()
 }
 
-func (c *client) WarmForAnswer() {
-	prefetch.Of(&c.out).Write()
-	prefetch.Of(&c.replies).Write()
-	prefetch.Of(&c.guess).Write()
-	prefetch.Of(&c.touched).Write()
-	prefetch.Of(&c.trailing).Write()
-}
+func (c *client) WarmForAnswer() { prefetch.Write(c, int(unsafe.Offsetof(c.Conn))) }
+
+// plainPart is the memory that the short way uses.
+func (c *client) plainPart() prefetch.Span { return prefetch.Head(c, unsafe.Offsetof(c.call)) }
 
 // warmAhead is called before the first of some clients is finished.
 func warmAhead(clients []*client) {
 	if len(clients) > 2 {
-		prefetch.Of(clients[2]).Write()
+		clients[2].plainPart().Write()
 	}
 	if len(clients) > 1 {
 		c := clients[1]

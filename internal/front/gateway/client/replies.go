@@ -255,10 +255,14 @@ func (c *client) release() {
 		if r.Next.WarmNext(); r.LongBytes > 0 {
 			c.listLong(r)
 		}
-		c.out.Buf, c.heldBytes = host.AppendLong(c.out.Buf, r.Buf), c.heldBytes-admit.RequestBytes-len(r.Buf)
+		if c.heldBytes -= admit.RequestBytes + len(r.Buf); len(r.Buf) > 0 {
+			c.out.Buf = host.AppendLong(c.out.Buf, r.Buf)
+		}
 		c.head, c.batchEnded = r.Next, c.batchEnded || r.EndsBatch
 		c.owe(r)
-		c.out.Buf, c.heldBytes = appendRefusals(c.out.Buf, int(r.Refusals)), c.heldBytes-int(r.Refusals)*len(overloadedReply)
+		if r.Refusals > 0 {
+			c.out.Buf, c.heldBytes = appendRefusals(c.out.Buf, int(r.Refusals)), c.heldBytes-int(r.Refusals)*len(overloadedReply)
+		}
 		c.worker.pool.Recycle(r)
 	}
 	if c.head == nil {

@@ -35,15 +35,13 @@ func (a *Account) warmFor(answers []once.Answer) {
 			q.Head.warm()
 		}
 	}
-	var last Client
 	for i, r := range heads[:len(answers)] {
 		if r != nil {
 			r.After.warm()
 			r.Next.warm()
 			prefetch.Start(r.Buf, min(len(answers[i].Bytes), WarmBytes)).Write()
-			if r.Client != nil && r.Client != last {
-				last = r.Client
-				last.WarmForAnswer()
+			if r.Client != nil {
+				r.Client.WarmForAnswer()
 			}
 		}
 	}
