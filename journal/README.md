@@ -61,6 +61,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [shared-reads](shared-reads.md): How identical reads of a hot key share one request, and stay linearizable
 - [gateway-crashes](gateway-crashes.md): Keeping connections through a gateway's crash, and what that costs
 - [gateway-speed](gateway-speed.md): The gateway's roofline, and what was changed to approach it
+- [gateway-short-way](gateway-short-way.md): Starting and answering plain commands without the questions that only others need
 - [request-ids](request-ids.md): Numbered writes, which run once however often they are sent
 - [pubsub](pubsub.md): Which log holds a message, and who reads it, so that a failover loses none and writes pay nothing
 - [mail](mail.md): How a transaction's messages reach other partitions once and in order, whoever dies
