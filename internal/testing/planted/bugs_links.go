@@ -46,7 +46,7 @@ var _ = area([]bug{
 	},
 	{
 		name: "sheaf-outlives-a-seal", test: "replica/partition.TestASharedGateBreaksIfAReplicaHasLeft",
-		family: "pipelines", symptom: "P1 |P6 linearizable|P5 ",
+		family: "pipelines", symptom: "P1 |P6 linearizable", odds: rare,
 		edits: []edit{{"replica/partition/lead.go", "c.env.calm.count.Add(1)", ""}},
 	},
 	{
@@ -66,7 +66,7 @@ var _ = area([]bug{
 	},
 	{
 		name: "glance-with-no-roll-call", test: "testing/simulation.TestALinksReadWaitsForEveryReplicasAnswer",
-		family: "pipelines", symptom: "P6 linearizable",
+		family: "pipelines", symptom: "P6 linearizable", odds: rare,
 		edits: []edit{{"replica/partition/plain.go", "&route[0], c.callRoll(route, lane)", "&route[0], nil"}},
 	},
 	{
