@@ -40,7 +40,7 @@ Those are pipelines through a gateway, with no other change. Other work then [ma
 
 A link that is behind now runs 2,048 requests in a turn, where it ran 512. That changes no count, since the meter's batches are fixed. In the prototype it was worth 7 to 11% of the time. Turns still grow only with the backlog.
 
-**The target of 0.42, or 8,000 instructions, was missed:** it is 0.54. This is what remains for a pipelined operation.
+**The target of 0.42, or 8,000 instructions, was missed:** it is 0.55. This is what remains for a pipelined operation.
 
 | Stage | Instructions | Its dearest parts |
 |---|--:|---|
@@ -52,6 +52,26 @@ A link that is behind now runs 2,048 requests in a turn, where it ran 512. That 
 | Replicas; streams; journal; the rest | 2,080; 790; 550; 280 | |
 
 The prototype was about 1,400 lower in the first four and in answers. It paid for that with a race, unchecked memory and a second `GET`.
+
+## Where the time goes now
+
+One profile of three real nodes under `baton bench onsale --mix full`, through a gateway, on four crowded cores with folders in memory. 99.6% of one node's calls took the short way.
+
+| Part | Share of the nodes' time |
+|---|--:|
+| System calls, of which sending is 9, writing files 6 and napping for the beat 6 | 35% |
+| The link's reader: writes, scripts and transactions 10, looking ahead 5, glances 4, parsing 3 | 23% |
+| Replicas taking and applying | 10% |
+| Snapshots, with a history budget of only 150 MiB | 8% |
+| Ticks; checkpoints; streams | 4%; 4%; 3% |
+
+The rows overlap where a part makes system calls. So the path of a command is now under a quarter of the time, and fewer instructions there would gain little. Scaling past two workers, and real disks, have not been measured.
+
+## How it was checked
+
+A race build of three nodes with two workers each, over TLS, ran the on-sale, flushes and a kill with no report. 90% of its direct calls took the short way, where the commands of a `MULTI` do not, and 96% with a gateway's added.
+
+Twelve bugs are planted in the new code, and each has a direct test. The simulator catches seven within ten seeds of `pipelines`. It had not caught a glance with no roll call, or a sheaf that outlives a seal, after ten minutes on a crowded machine, so only their tests guard those.
 
 ## How it differs from the prototype
 
