@@ -32,14 +32,14 @@ These are instructions for each operation, by `scripts/cost`.
 | Before | 7,947 | 12,044 |
 | The short way, and a link's numbers eight digits at a time. By the profile, the numbers are about 520 of that. | 5,932 | 10,290 |
 | A quicker test of a link's credit, which is no part of this design | 5,773 | 10,269 |
-| Early reads, which are not either, and the fields of a client, a queue and a request in the order of their use | 5,283 | 6,762 |
-| A command copied with its own count, and the short parser for the general way | 5,105 | 6,547 |
+| Early reads and a quicker parser for the general way, which are not either | 5,361 | 7,054 |
+| The fields of a client, a queue and a request in the order of their use, and a command copied with its own count | 5,105 | 6,547 |
 
-The short way and early reads need each other. While each single read waited for a poll, it was parsed three times, and its client was finished the general way. The order of fields was not counted apart from early reads. It leaves 7 cache lines of a queue to fetch in place of 16, 4 of a request in place of 7, and 17 of a client in place of 25.
+The short way and early reads need each other. While each single read waited for a poll, it was parsed three times, and its client was finished the general way. The last step leaves 7 cache lines of a queue to fetch in place of 16, 4 of a request in place of 7, and 17 of a client in place of 25.
 
 ## What remains
 
-**Pipelines did not reach half.** Of the instructions that are left:
+**Half was not reached:** pipelines take 0.64 of what they did, and single commands 0.54. The instructions that are left are about these:
 
 | | Pipelines | Single commands |
 |---|--:|--:|
@@ -58,7 +58,7 @@ A sixth of a pipeline's commands are still parsed again, after a wait. With no b
 | Not kept, or not built | Why |
 |---|---|
 | Parsing 16 commands ahead, as the prototype did | A turn often ends in the middle of a group, which is then parsed again. One ahead bounds that waste. The two were not timed against each other. |
-| Scripts and `MULTI` on the short way | They are 4% of the operations. All of `dispatch` and its checks now take under 150 instructions of an operation, so there is under 3% to gain, for a second copy of their rules. They got the quicker parser instead. |
+| Scripts and `MULTI` on the short way | They are 4% of the operations. All of `dispatch` and its checks now take 170 instructions of an operation, so there is about 3% to gain, for a second copy of their rules. |
 | A request's rare fields behind a pointer | They are behind its first 216 bytes instead, which are all that a plain one touches or clears. That needed no change to their users. |
 | Writing all six numbers of a header through one array | It counted the same. |
 | Skipping the prefetch of a client that the last answer had too | Comparing two interfaces cost more than it saved. |
