@@ -71,7 +71,9 @@ The rows overlap where a part makes system calls. So the path of a command is no
 
 A race build of three nodes with two workers each, over TLS, ran the on-sale, flushes and a kill with no report. 90% of its direct calls took the short way, where the commands of a `MULTI` do not, and 96% with a gateway's added.
 
-Twelve bugs are planted in the new code, and each has a direct test. The simulator catches seven within ten seeds of `pipelines`. It had not caught a glance with no roll call, or a sheaf that outlives a seal, after ten minutes on a crowded machine, so only their tests guard those.
+Twelve bugs are planted in the new code, and each has a direct test. The simulator catches six within ten seeds of `pipelines`. It had not caught a glance with no roll call, or a sheaf that outlives a seal, after ten minutes on a crowded machine, so only their tests guard those.
+
+Of 250 new seeds of `pipelines`, one failed: in seed 1075 at b39be11e, two keys expired 13 and 21 ms early, after three nodes had been paused with their clocks stopped, and then all had lost power. Both ways take a deadline from the same clock. It has not been traced further.
 
 ## How it differs from the prototype
 

@@ -87,6 +87,11 @@ func (x *Executor) SetTime(now host.Instant) {
 	x.Request.NowMs, x.Call.MarginMs = x.Env.UseClock(now, x.Crosses)
 }
 
+// ShareTime is SetTime with another executor's reading. The clock must never come without its margin.
+func (x *Executor) ShareTime(from *Executor) {
+	x.Request.Now, x.Request.NowMs, x.Call.MarginMs = from.Request.Now, from.Request.NowMs, from.Call.MarginMs
+}
+
 // TurnIsOver reports whether to let others run, after so many requests since SetTime. Scripts take ten times as long
 // as plain commands, so their count alone will not do.
 func (x *Executor) TurnIsOver(ran int) bool {

@@ -20,23 +20,40 @@ func TestPausesThatAreTooShortForAFailoverLengthenNoLife(t *testing.T) {
 	underSeeds(t, "idle", 4, func(t *testing.T, r *run) { onThree(t, r, plot) })
 }
 
-// Each hold is given as the active wakes, before any peer can have told it of the pause.
 func TestShortPausesOfABusyActiveDoNotAddUpAndEndNoHoldEarly(t *testing.T) {
+	holdThroughPauses(t, func(shopper *caller) (func(string), string) {
+		return func(command string) { shopper.send(command) }, "+OK"
+	})
+}
+
+func TestShortPausesEndNoHoldEarlyThatCameOnALink(t *testing.T) {
+	holdThroughPauses(t, func(shopper *caller) (func(string), string) {
+		w, number := shopper.openID(0), 0
+		return func(command string) {
+			number++
+			w.write(number, number, command)
+		}, "*[:"
+	})
+}
+
+// holdThroughPauses gives each hold as the active wakes, before any peer can have told it of the pause.
+func holdThroughPauses(t *testing.T, connect func(*caller) (send func(command string), reply string)) {
 	const life, pause, holds = time.Minute, 45 * ms, 12
 	underSeeds(t, "busy", 4, func(t *testing.T, r *run) {
 		onThree(t, r, func(c *cluster) {
 			c.expect(c.pass(time.Second))
 			s, epoch := c.active(), c.latest.Entries[0].Epoch
 			shopper := c.call(s)
+			send, reply := connect(shopper)
 			var given []time.Duration
 			for i := range holds {
 				s.Process().PauseWithClock()
 				c.expect(c.pass(pause - 2*ms))
 				given = append(given, c.world.Now())
-				shopper.send(fmt.Sprintf("SET hold%d ann PX %d", i, life.Milliseconds()))
+				send(fmt.Sprintf("SET hold%d ann PX %d", i, life.Milliseconds()))
 				c.expect(c.pass(2 * ms))
 				s.Process().Resume()
-				shopper.expect("+OK")
+				shopper.expect(reply)
 				c.expect(c.pass(100 * ms))
 				for j, at := range given {
 					c.expectLife(shopper, fmt.Sprint("hold", j), at, life)
