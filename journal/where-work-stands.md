@@ -11,7 +11,6 @@ Mend these before anything else. The loads that fail are new, but they are fault
 
 ## What second readers found
 
-- `TestASupervisorReplacesItsGatewayAndEndsWithTheLast` can fail if a gateway lives for a second.
 - `e2e/testdata/format-5.zip` predates shared loans and floors, and must be written again.
 
 ## Known bugs, which come before any speed work
@@ -21,7 +20,7 @@ Mend these before anything else. The loads that fail are new, but they are fault
 - A bare write that is sent just as its home goes out gets `UNKNOWN`, as a `SET` would: only the home knows whether it has committed. What could be mended is that it then holds up its connection's healthy partitions.
 - Not traced: the order of messages that broke once with rarer ticks was not found again in 2,250 seeds.
 - By reading only: if a copy with a full disk restarts in the middle of a search for history, an unnamed stream there may wait until it has room.
-- Not run yet: 10,000 new seeds; the on-sale through a gateway with two consumers, a kill, a freeze and a stalled disk; a new tester for shared loans and bundles, for the removal of level 3, and for the gateway's split; a check of all promises under faults at a high rate.
+- Not run yet: 10,000 new seeds; a new tester for the removal of level 3; a [check of all promises](promises-under-faults.md) at a high rate.
 
 ## Ground
 
