@@ -43,5 +43,6 @@ Buckets and old RDB files are done. The standby, tracking, eviction, the audit t
 ## Large clusters
 
 - [The pulse](pulse.md) has not run on more than 36 real nodes, nor across machines. The slowest request at a kill and a freeze needs a quiet machine, old beside new.
+- About one simulated run in 500 fails `P8 answered` at a starvation: a transaction that has waited for lent keys has too little time left for the 1.2 s, and gets `UNKNOWN`. A gateway could take it back first, or not count that wait.
 - Not traced: a node with 3% of a core kept its roles for 8 s on a crowded machine, and 23 writes were left in doubt.
 - No second reader yet: `strandedLoan` seeds its gateway with a node that has no copy, and the simulator has the fault of starvation.
