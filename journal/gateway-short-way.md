@@ -37,6 +37,17 @@ These are instructions for each operation, by `scripts/cost`.
 
 The short way and early reads need each other. While each single read waited for a poll, it was parsed three times, and its client was finished the general way. The last step leaves 7 cache lines of a queue to fetch in place of 16, 4 of a request in place of 7, and 17 of a client in place of 25.
 
+**The rates gained far less than the counts.** These are thousands a second from `benchmarks onsale`, in turn on a quiet machine, as the median and the range:
+
+| | Pipelines | Single commands |
+|---|--:|--:|
+| aa07d625, four runs | 366 (306–395) | 110 (107–116) |
+| 497f8a57, with the short way but no early reads | 365 (349–388) | 111 (107–124) |
+| b4416519, built so that no client is plain, five runs | 377 (361–432) | 127 (120–129) |
+| The same code as it is | 415 (381–445) | 128 (112–140) |
+
+By itself it gained nothing that shows. With early reads, pipelines were 3 to 10% quicker in each of five pairs, though the ranges overlap. Single commands were level. We had expected more, but the gateway's own code is a small part of the cluster's time.
+
 ## What remains
 
 **Half was not reached:** pipelines take 0.64 of what they did, and single commands 0.54. The instructions that are left are about these:
