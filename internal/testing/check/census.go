@@ -23,7 +23,7 @@ type tally struct {
 }
 
 // checkSwept is given a key's versions, and a time before which it did not exist.
-func (k *checker) checkSwept(key string, versions []version, born int64) {
+func (k *checker) checkSwept(p *partition, key string, versions []version, born int64) {
 	g := &k.crossings.order
 	dueFrom := k.dateDeadlines(versions)
 	for i, v := range versions { // a sweep sees nothing before it is logged
@@ -34,6 +34,9 @@ func (k *checker) checkSwept(key string, versions []version, born int64) {
 			continue
 		}
 		found, mayBeDue := s.keys[key], func(deadline int64) bool { return dueFrom[deadline] <= s.last.got }
+		if sweeps(s.last) && len(k.sweeps.releases) > 0 && g.mayHavePassedLoan(s, found, versions) && k.oldNodeMayHaveSwept(p, s) {
+			continue
+		}
 		first, last := g.fitting(versions, s.first.sent, s.last.got, func(i int) bool {
 			return versions[i].unknown || versions[i].exists() == found || !found && mayBeHidden(versions[i:], mayBeDue)
 		})

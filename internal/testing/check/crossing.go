@@ -201,7 +201,7 @@ func (k *checker) noteCrossings(p *partition) {
 			keys := slices.Sorted(maps.Keys(named))
 			versions := k.crossings.order.addGroup(p, tag, keys)
 			for _, key := range keys {
-				k.checkSwept(key, versions[key], named[key])
+				k.checkSwept(p, key, versions[key], named[key])
 			}
 		}
 	}

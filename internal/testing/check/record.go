@@ -32,6 +32,8 @@ const (
 	KindReturn Kind = "return"
 	// KindGateway says that Node is a gateway, which holds a command for Timeout at most.
 	KindGateway Kind = "gateway"
+	// KindRelease says that Node, which is not running at Sent, runs the release in Note from then on. No Note means this one.
+	KindRelease Kind = "release"
 	// KindCalm says that from Sent to Got, faults came one at a time to a healthy cluster. Each was
 	// either much shorter than the gateways' timeout, or the failure of one node that the cluster could spare.
 	KindCalm Kind = "calm"

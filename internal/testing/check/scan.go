@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"maps"
 	"path"
 	"slices"
@@ -18,6 +19,7 @@ type sweepFacts struct {
 	flushes  []*call
 	censuses []*census
 	tallies  []*tally
+	releases []*call // by time, once checkSweeps has run
 }
 
 func (f sweepFacts) noteFound(c *call) {
@@ -44,6 +46,7 @@ func (k *checker) noteNamed(c *call) {
 // checkSweeps requires each finished SCAN or KEYS to give every counter that existed when it began, and no key
 // that nobody had written. Only a flush deletes a counter. One caller's SCAN may go on through any gateway.
 func (k *checker) checkSweeps() {
+	slices.SortFunc(k.sweeps.releases, func(a, b *call) int { return cmp.Compare(a.sent, b.sent) })
 	named, counted := k.sweeps.named, k.sweeps.counted
 	counters := slices.Sorted(maps.Keys(counted))
 	if len(k.sweeps.flushes) > 0 {

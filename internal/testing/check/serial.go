@@ -28,6 +28,8 @@ type version struct {
 	byExpiry bool
 	unlogged int64
 	timeMs   int64
+	// lentUntil is when a crossing that wrote it had surely returned the key. It is zero for other writers.
+	lentUntil int64
 }
 
 // precedence is the graph of a whole record's moments.
@@ -144,7 +146,7 @@ func (g *precedence) addStep(p *partition, s step, writer *call, keys []string, 
 		if last.writer != noMoment {
 			g.link(last.writer, m)
 		}
-		versions[key] = append(versions[key], version{state.get(key), m, s.gap, s.seq, max(g.at(m).from, s.notBefore), s.expired != "", s.unlogged, s.timeMs})
+		versions[key] = append(versions[key], version{state.get(key), m, s.gap, s.seq, max(g.at(m).from, s.notBefore), s.expired != "", s.unlogged, s.timeMs, lentUntil(s, writer)})
 	}
 }
 

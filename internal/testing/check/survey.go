@@ -67,6 +67,8 @@ func (k *checker) learnSetting(s *survey) bool {
 			k.gateways.stalls = append(k.gateways.stalls, c)
 		case KindReturn:
 			k.gateways.returns = append(k.gateways.returns, c)
+		case KindRelease:
+			k.sweeps.releases = append(k.sweeps.releases, c)
 		case KindClock:
 		default:
 			k.violate(RuleRecord, "event %d is of unknown kind %q", c.Serial, c.Kind)

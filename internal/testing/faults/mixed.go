@@ -3,6 +3,7 @@ package faults
 import (
 	"fmt"
 
+	"example.com/baton/internal/testing/check"
 	"example.com/baton/internal/testing/testcluster"
 )
 
@@ -26,13 +27,16 @@ func (r *run) chooseRelease(n *testcluster.Node) {
 
 // changeRelease has a node or gateway of a mixed run start next with the other release.
 func (r *run) changeRelease(n *testcluster.Node) {
-	switch {
-	case r.Mixed == "":
-	case n.Binary == "":
-		n.Binary = r.earlier
+	if r.Mixed == "" {
+		return
+	}
+	event := check.Event{Kind: check.KindRelease, Sent: r.record.Now(), Node: n.Addr}
+	if n.Binary == "" {
+		n.Binary, event.Note = r.earlier, r.Mixed
 		r.Logf("  %s gets release %s", n.Name, r.Mixed)
-	default:
+	} else {
 		n.Binary = ""
 		r.Logf("  %s gets this release", n.Name)
 	}
+	r.record.Add(event)
 }
