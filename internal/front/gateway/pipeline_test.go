@@ -104,3 +104,17 @@ func TestABlockingReadStartsOnceAPartitionThatTimedOutIsBack(t *testing.T) {
 	w.pass(3 * time.Second)
 	c.says("XREAD BLOCK 100 STREAMS jobs 0", "*[…")
 }
+
+// Each reply comes soon after the last, so they could all wait to share one write.
+func TestAReplyDoesNotOutwaitItsTimeoutForThoseBehindIt(t *testing.T) {
+	const timeout, count = 200 * ms, 200
+	w := newWorld(t, gateway.Config{Timeout: timeout})
+	far := w.keyApartFrom("a")
+	c := w.dial().says("MSET a 0 "+far+" 0", "+OK")
+	w.ShortIO = 0
+	w.Slow(w.front, w.active("a"), ms, 0)
+	w.Slow(w.front, w.active(far), ms, 0)
+	commands := slices.Repeat([]string{"COPY a " + far + " REPLACE"}, count)
+	w.takesAtMost(timeout+20*ms, func() { c.send(commands...).expect(":1") })
+	c.expect(slices.Repeat([]string{":1"}, count-1)...)
+}

@@ -228,7 +228,10 @@ func (c *client) give(r *queue.Request, reply []byte) {
 	if c.unposted > 0 {
 		c.postMail()
 	}
-	if c.corkedAt, c.answeredAt = 0, w.Now; c.stalled && c.waiting.Line != &w.turns.Line && c.hasRoom() {
+	if w.Now < c.outputDue { // or a pipeline's steady answers would keep the first from its client past its timeout
+		c.corkedAt = 0
+	}
+	if c.answeredAt = w.Now; c.stalled && c.waiting.Line != &w.turns.Line && c.hasRoom() {
 		c.task.Post()
 	}
 	c.Touch()
