@@ -89,13 +89,23 @@ func (r *reader) call(words string) (cursor, lines string, refused error) {
 // expect reads on until it has as much as it wants. Only the last batch is then unacknowledged.
 func (r *reader) expect(options, want string) {
 	r.t.Helper()
+	r.expectAfter(options, "", want)
+}
+
+// expectAfter lets something else come first.
+func (r *reader) expectAfter(options, perhaps, want string) {
+	r.t.Helper()
 	got := ""
 	for began := time.Now(); ; {
 		cursor, lines, err := r.call("n " + r.cursor + " " + options)
 		if err != nil {
 			r.t.Fatal(err)
 		}
-		if r.cursor, got = cursor, got+lines; len(got) >= len(want) || time.Since(began) > 20*time.Second {
+		if r.cursor, got = cursor, got+lines; strings.HasPrefix(strings.TrimSpace(got), perhaps) {
+			got = strings.Replace(got, perhaps, "", 1)
+			perhaps = ""
+		}
+		if len(got) >= len(want) || time.Since(began) > 20*time.Second {
 			break
 		}
 	}
@@ -167,7 +177,8 @@ func TestEndsRollbacksAndSnapshotsReachTheClient(t *testing.T) {
 	r.write("k3")
 	r.expect(options, "end:epoch-changed k3")
 	r.cluster.Rewind(0, 1)
-	r.expect(options, "end:epoch-changed end:deposed rollback:rewound rollback:requested snapshot-begin k1 snapshot-end")
+	// The stream's end races with the refusal of the commit of k3.
+	r.expectAfter(options, "end:epoch-changed", "end:deposed rollback:rewound rollback:requested snapshot-begin k1 snapshot-end")
 }
 
 func TestRefusals(t *testing.T) {

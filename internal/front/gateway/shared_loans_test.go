@@ -226,7 +226,7 @@ func TestRivalHomesEachShareTheirTurn(t *testing.T) {
 	alone := w.rush(conns[:1], 2*time.Second, run)()
 	together := w.rush(conns, 2*time.Second, run)()
 	w.dial().says("MGET a b c", fmt.Sprintf(`*[$"%d" $"%[1]d" $"%[1]d"]`, alone+together))
-	if together < 8*alone {
+	if together < 16*alone { // it is 28 times, and 9 if the homes alternate
 		t.Errorf("60 clients were served %d times, and one %d", together, alone)
 	}
 }
