@@ -124,3 +124,18 @@ At first the two commits took turns every two minutes, while the cores waited 35
 We repeated four of the cases with turns of a few seconds, and got 0.83 to 1.03. So most of the gap was probably the host's, but direct clients do lose. The manual gives both sittings.
 
 The gain at a kill, 25 ms against 31 above, did not show in the medians of nine new trials, though it did in their one quiet run.
+
+## Later: the fixes between v0.4.0 and v0.4.1
+
+These use the manual's commands for failover and throughput, with plain builds and `--trials 3`. Each figure is the median and range of three turns, in which the cores waited under 1 s.
+
+| | v0.4.0 (50838410) | 13e41897 |
+|---|--:|--:|
+| The slowest request at a kill, ms | 21 (19–25) | 21 (20–22) |
+| At a freeze | 64 (64–66) | 64 (61–68) |
+| The on-sale through a gateway, 1,000 connections, thousands a second | 111 (108–116) | 85 (82–93) |
+| The same, 256 pipelines of 16 | 290 (285–306) | 245 (242–262) |
+| Direct, 30% writes | 123 (121–131) | 120 (117–125) |
+| The same, pipelined | 687 (637–695) | 669 (579–679) |
+
+A gateway serves 15 to 23% less, mainly since [each read waits for the input that came before it](bugs/read-passed-a-subscription.md). An `MGET`, `MSET` or `DEL` across slots is [slower for being atomic](bare-commands.md).

@@ -60,7 +60,7 @@ The same load on 36 nodes and three cores, with the same seeds for each build:
 | Borne for 0.8 s | 4 | 1 | 0 | 0.61–0.77 |
 | Borne for 1.2 s | 5 | 0 | 0 | 0.66–0.92 |
 
-Five more seeds ran on the final code while other work crowded the whole machine, with pauses of up to 1.2 s, and no old build beside them. They had **one false failover and one new controller** between them,
+Five more seeds ran on a later build, from before 38ab061e, while other work crowded the whole machine, with pauses of up to 1.2 s, and no old build beside them. They had **one false failover and one new controller** between them,
 and a freeze took 0.5 to 2.2 s to find. That node had been silent for over 2 s, which no limit under a gateway's timeout can bear. That controller was found slow, and resigned. "Slow" verdicts remain, at 0 to 3 a run.
 
 The slowest request at a kill and a freeze could not be compared: the machine was so noisy that calm trials took up to 350 ms. In the simulator both keep their old limits, and a stopped process's pulse earns it nothing.

@@ -2,47 +2,56 @@
 
 Delete each line when it is done.
 
-## CI fails
+## Losses and wrong answers, which come before more speed work
 
-Mend these before anything else. The loads that fail are new, but they are fault tests, so they stay as they are.
-
-- **`baton-faults run --seed 1`** failed once, on cores that two runs shared: three `MGET`s of one long pipeline got `UNAVAILABLE` at the timeout (`P8 answered`), 3 s after a kill. Not traced.
-- **Time.** The simulated tests and the planted bugs took over 14 minutes, and the other jobs 17 more beside other work, against an aim of 18 for everything. Since then the sample has been split, and four planted bugs that took over 80 seeds are left to their tests. The longest parts are now two gateway tests of 6 and 8 minutes under the race detector.
-
-## What second readers found
-
-- `e2e/testdata/format-5.zip` predates shared loans and floors, and must be written again.
-
-## Known bugs, which come before any speed work
-
-- **Losses that a server can fix,** in `docs/known-issues.md`, each with a case: a supervised gateway's crash during a handover or a takeover; and a client that is closed in silence to free memory. `NOSCRIPT` at a handover under a `WATCH` also remains.
-- One simulated seed in 615 [still fails `P8 answered`](rivals-and-faults.md#what-is-left), at level 4 with very slow saves.
-- A bare write that is sent just as its home goes out gets `UNKNOWN`, as a `SET` would: only the home knows whether it has committed. What could be mended is that it then holds up its connection's healthy partitions.
-- Not traced: the order of messages that broke once with rarer ticks was not found again in 2,250 seeds.
+- A supervised gateway's crash loses an element if its connection is closing, cut off or past 32 MiB (`advanceTrail` and `refuseRest` break the trail). It was found by reading, and has no case. The same goes if the next gateway is of another release, which a reader of old trails could mend.
+- [A mark's time was later than a write that it lacks](bugs/open-mark-was-later-than-its-writes.md), once in CI.
+- `pipelines` seed 1075 at b39be11e: keys expired 13 to 21 ms early, after stopped clocks, a jump and a power cut. It may be the stated limit, unexcused, or [the missing margin](bugs/links-gave-lifetimes-no-margin.md).
+- A second reader calls five of "What no server can prevent" [choices](bugs/tests-that-were-eased.md). Mend them, or list them elsewhere.
+- The order of messages that broke once with rarer ticks was not found again in 2,250 seeds.
 - By reading only: if a copy with a full disk restarts in the middle of a search for history, an unnamed stream there may wait until it has room.
-- Not run yet: 10,000 new seeds; a new tester for the removal of level 3; a [check of all promises](promises-under-faults.md) at a high rate.
 
-## Ground
+## Failures that can turn CI red
 
-- Links still share the sessions' reader, and `Copy` has 346 methods, against an aim of 220.
-- The gateway has no `lane` package, and its handover is still in `client`.
-- `docs/formats.md` was not rewritten for level 5, and `once.md` is still in the manual, marked as internal.
+About one simulated seed in 300 fails, and any change of timing deals the seeds anew. The planted bugs' control runs several hundred, mostly for `count-passes-a-loan`, `journal-never-syncs`, `refill-undoes-the-tail` and `recovers-from-the-shortest-log`.
+
+- `P8 answered` at a starvation (`sweeps` 5133 at 497f8a57): a transaction that has waited for lent keys has too little time left for the pulse's 1.2 s, and gets `UNKNOWN`. A gateway could take it back first, or not count that wait.
+- `P8 answered` [at level 4 with very slow saves](rivals-and-faults.md#what-is-left) (`transactions` 40075 at d1668f9f).
+- `P8 cause` (`messages` 10 at a3ba3991): a script that publishes got `UNKNOWN` just after a recovery, with one copy. Not traced.
+- `TestLargeCrossingsOfOneHomeOverlap` fails under 7 of 30 other world seeds, since a home's window starts with one large transaction. [A wider one](patches/wider-first-window-for-crossings.patch) seemed to break `TestOpenLoansDoNotCountOnTheSameRoom`.
+- The checker's [search](scouts.md) is still exponential at worst.
+- `baton-faults run --seed 1` gave `UNAVAILABLE` to three `MGET`s once, on shared cores. `--sweeps --mixed v0.4.0` can fail on that release's own bugs.
+
+## Checks that are owed
+
+- 10,000 new seeds; a [check of all promises](promises-under-faults.md) at a high rate, with gateway faults, on the short ways, early reads and beats. Its long pipelines of contended transactions passed 40 s on starved cores, which needs one quiet run.
+- A new tester for the pulse, the piles, the direct clients' short way, the script cache, and the removal of level 3. TLS on the gateway's short way has no test.
+- No second reader yet: `check/outages.go`; `strandedLoan`'s seed node; the plant `write-passes-reads`, which turns an invariant off; the two plants of sheaves that became `rare`; the optional first end in `TestEndsRollbacksAndSnapshotsReachTheClient`. `check/turns.go` is wider than its cause.
+- `e2e/testdata/format-5.zip` predates shared loans and floors, and `packaging/baton.pgo` predates the short ways. Write both again.
 
 ## Speed
 
-None has begun. `scripts/cost` counts instructions, and `go run ./benchmarks onsale` prints the two rates.
+[The figures](../docs/performance.md#the-on-sale) miss every target. Valkey has not been run beside them.
 
-- [`patches/speed-prototypes-on-the-split.patch`](patches/speed-prototypes-on-the-split.patch) has all the prototypes, carried onto 78ecd947. It builds there, and has not been run. Its switches must not ship. Credit's prototype has not been carried over.
-- The family `pipelines` caught the two bugs in the prototype's gate in only 2 of 47 and 1 of 100 seeds. So give any change to gates hundreds.
+- Instructions have fallen to 0.55 on nodes and about 0.6 in the gateway, but time much less. Over one core of six stays idle, and with single commands the kernel has 65% of the gateway's time. [The short way](short-way.md), [the gateway's](gateway-short-way.md), [piles](piles.md), [beats](beats.md) and [early reads](early-reads.md) have the profiles.
+- Not begun: one node on 4 to 16 cores; bytes on disk; one link for a gateway; the shape of sixty nodes; slow commands (`LREM`, `LINSERT`, `BITOP`, `PSUBSCRIBE`, `SCAN`, `MGET` across slots); TLS handshakes. Direct `MULTI`s take the general way.
+- [Numbering the reads ahead](patches/number-the-reads-ahead.patch) lowered p99, but has had no tests.
+- Stalls of 0.2 to 0.5 s when load begins are not traced. Failover times need a quiet run beside v0.4.1.
 - [Atomic bare commands](bare-commands.md) made `MSET` of random keys 2 to 10 times slower, and of contended keys about 15 times.
+
+## Surges and large clusters
+
+- [Credit](credit.md) left nothing in doubt in simulated surges. Four real runs on a starved machine left 1 to 7,085 writes in doubt, untraced. Its table needs a quiet run: `go run ./benchmarks surge --cases surge --valkey none --baton OLD --baton ''`. The floors of heavy requests and crossings still add up over gateways. Deferral is not begun.
+- A bare write in doubt holds up its connection's healthy partitions.
+- [The pulse](pulse.md) has not run on more than 36 real nodes, nor across machines. A node that keeps using up its processor quota now keeps its roles, and so slows the whole cluster to a sixth. One with 3% of a core left 23 writes in doubt.
+- Not begun: voters with no copies, resigning for slow commits, the drills at sixty nodes, quick healing, and every run on separate machines.
+
+## Ground
+
+- CI takes about 30 minutes, against an aim of 18. It starves beside other work, so give it the machine. The gateway's tests in one process hold over 14 GB.
+- `Copy` has 315 methods, against an aim of 220. The gateway has no `lane` package.
+- `docs/formats.md` was not rewritten for level 5, and `once.md` is still in the manual.
 
 ## Features
 
-Buckets and old RDB files are done. The standby, tracking, eviction, the audit trail, the dashboard, defaults that fit a container, and the cut of the manual have not begun.
-
-## Large clusters
-
-- [The pulse](pulse.md) has not run on more than 36 real nodes, nor across machines. The slowest request at a kill and a freeze needs a quiet machine, old beside new.
-- About one simulated run in 500 fails `P8 answered` at a starvation: a transaction that has waited for lent keys has too little time left for the 1.2 s, and gets `UNKNOWN`. A gateway could take it back first, or not count that wait.
-- Not traced: a node with 3% of a core kept its roles for 8 s on a crowded machine, and 23 writes were left in doubt.
-- No second reader yet: `strandedLoan` seeds its gateway with a node that has no copy, and the simulator has the fault of starvation.
+Not begun: the standby, tracking, eviction, the audit trail, a slow log that names the slow replica, and the cut of the manual. The dashboard's queries are tested, but it has not been opened in Grafana.
