@@ -209,7 +209,8 @@ func (j *Job) run(call *command.Call, t *partition.Txn, steps int) error {
 	if quick && len(j.Steps) > quickCommands {
 		return command.ErrOverBudget
 	}
-	if call.Tx = nil; t != nil {
+	defer func() { call.Tx = nil }() // or a later TIME would tell this job's time
+	if t != nil {
 		if call.Tx = t.Tx; !quick {
 			t.Tx.TakeTime()
 		}

@@ -94,7 +94,20 @@ func TestTransactionsOfOneHomeShareAHotKey(t *testing.T) {
 
 func TestSharedLoansAreWholeWheneverANodeFails(t *testing.T) {
 	t.Parallel()
-	for _, fault := range []string{"kill home", "kill lender", "kill other", "freeze home", "freeze lender"} {
+	shareLoansThrough(t, 100*ms, "kill home", "kill lender", "kill other", "freeze home", "freeze lender")
+}
+
+// The home stays active, and only some moments find it between a loan and its commit.
+func TestSharedLoansAreWholeWheneverTheirHomeHasANewEpoch(t *testing.T) {
+	t.Parallel()
+	for _, after := range []time.Duration{51 * ms, 62 * ms, 77 * ms, 131 * ms} {
+		shareLoansThrough(t, after, "kill other", "freeze other", "kill lender")
+	}
+}
+
+// shareLoansThrough has each fault strike four times, at and soon after a time into a rush.
+func shareLoansThrough(t *testing.T, after time.Duration, faults ...string) {
+	for _, fault := range faults {
 		t.Run(fault, func(t *testing.T) {
 			w, sales := newLoanWorld(t), 0
 			w.slowSyncs(3 * ms)
@@ -108,7 +121,7 @@ func TestSharedLoansAreWholeWheneverANodeFails(t *testing.T) {
 					victim = lender
 				}
 				sold := w.rush(conns, 300*ms, w.sale)
-				w.pass(time.Duration(100+3*round) * ms)
+				w.pass(after + time.Duration(3*round)*ms)
 				undo := victim.Process().Resume
 				if victim.Process().Pause(); strings.HasPrefix(fault, "kill") {
 					victim.Process().Kill()

@@ -22,7 +22,7 @@ var _ = area([]bug{
 	},
 	// A home knows those changes only within an epoch.
 	{
-		name: "shared-loan-outlasts-its-epoch", test: "front/gateway.TestSharedLoansAreWholeWheneverANodeFails",
+		name: "shared-loan-outlasts-its-epoch", test: "front/gateway.TestSharedLoansAreWholeWheneverTheirHomeHasANewEpoch",
 		family: "transactions", symptom: "P10|P6|P2|P1 streamed",
 		edits: []edit{{"front/across/sharing.go", "if a.Epoch != t.Epoch() {", "if false {"}},
 	},
