@@ -2,6 +2,10 @@
 
 Delete each line when it is done.
 
+## CI fails
+
+- **Mend this first:** the checker has [no verdict on `sweeps` 184](bugs/open-no-verdict-on-sweeps-184.md), in the planted bugs' control. That run stopped there, so later seeds may fail too.
+
 ## Losses and wrong answers, which come before more speed work
 
 - A supervised gateway's crash loses an element if its connection is closing, cut off or past 32 MiB (`advanceTrail` and `refuseRest` break the trail). It was found by reading, and has no case. The same goes if the next gateway is of another release, which a reader of old trails could mend.
