@@ -39,6 +39,9 @@ type Options struct {
 	HistoryAge time.Duration
 	// SlowestWrite is how long the machines can keep a write waiting with no fault. A timeout within that needs no outage.
 	SlowestWrite time.Duration
+	// Hint yields a partition's transactions after a sequence, which help to find an order where no consumer saw them
+	// (hints.go). It is not trusted, and may be nil.
+	Hint func(partition int, after int64) iter.Seq[[]Change]
 }
 
 // Revival is the end of an old copy's log, which a later active had abandoned. When a forced recovery has only that copy,

@@ -11,15 +11,16 @@ import (
 // answered first, and the only others worth a try are those that may have to precede it: earlier ones of its connection,
 // those on its keys, and so on from them. Calls on other keys can wait, which spares the search their interleavings.
 type moves struct {
-	search *search[groupState, *operation]
-	guide  []step
-	lanes  [][]*operation
-	facts  []facts // by operation's number
-	needs  needs
-	counts counts
-	temper temper
-	bits   map[string]keySet
-	toCome map[int][]keySet // see writtenLater
+	search    *search[groupState, *operation]
+	guide     []step
+	lanes     [][]*operation
+	facts     []facts // by operation's number
+	needs     needs
+	counts    counts
+	temper    temper
+	bits      map[string]keySet
+	toCome    map[int][]keySet // see writtenLater
+	entrances []entrance
 }
 
 // keySet has a bit for each key. If a group has over 64, they share bits.
@@ -217,6 +218,6 @@ func (s groupState) unchangedIn(after groupState) bool {
 func (m *moves) steps(s groupState, op *operation) []groupState {
 	states := append([]groupState{}, m.search.step(s, op)...)
 	return slices.DeleteFunc(states, func(after groupState) bool {
-		return m.needs.early(op, after) || m.needs.lost(s, after) || m.counts.passed(op, after)
+		return m.needs.early(op, after) || m.needs.lost(s, after) || m.counts.passed(op, after) || m.entersEarly(s, after)
 	})
 }

@@ -113,6 +113,7 @@ type Report struct {
 	Groups, Streams, Ends, Rollbacks, Branches int
 	Changes, Expiries, Snapshots               int
 	Subscriptions, Dropped, Heard              int
+	Hinted                                     int // groups whose order was found by Options.Hint
 
 	// What could not be.
 	Timed   bool // false if the record does not list the faults, which the 5 s limits need

@@ -17,7 +17,8 @@ import (
 // each strays from the likeliest order (prices.go). A sweep goes on from the least stray of each depth in turn.
 type scout struct {
 	moves
-	open   []trails // by depth
+	judge  *search[groupState, *operation] // the one that it searches, unless it follows a hint
+	open   []trails                        // by depth
 	seen   map[uint64][]*groupState
 	seed   maphash.Seed
 	sweeps uint
@@ -39,11 +40,10 @@ type trail struct {
 // shortestSweep is how far behind the deepest trail every other sweep begins. Half as many begin twice as far behind, and so on.
 const shortestSweep = 16
 
-// scouts returns one of each temper.
-func (m groupModel) scouts(calls []*call) (scouts []*scout) {
-	shared := newMoves(m.guide, m.search(calls))
+// newScouts returns one of each temper.
+func newScouts(shared *moves, judge *search[groupState, *operation]) (scouts []*scout) {
 	for _, t := range tempers {
-		s := &scout{moves: *shared, seen: map[uint64][]*groupState{}, seed: maphash.MakeSeed()}
+		s := &scout{moves: *shared, judge: judge, seen: map[uint64][]*groupState{}, seed: maphash.MakeSeed()}
 		s.temper = t
 		s.push(0, &trail{state: s.search.start})
 		scouts = append(scouts, s)
@@ -52,13 +52,16 @@ func (m groupModel) scouts(calls []*call) (scouts []*scout) {
 }
 
 // anyFinds lets scouts take turns, and reports whether one has found a valid order in time. They can go on later.
-func anyFinds(scouts []*scout, timeout time.Duration) bool {
+func (k *checker) anyFinds(scouts []*scout, timeout time.Duration) bool {
 	for began := time.Now(); slices.ContainsFunc(scouts, func(s *scout) bool { return !s.lost }); {
 		for _, s := range scouts {
 			if time.Since(began) >= timeout {
 				return false
 			}
-			if order, found := s.sweep(); found && s.search.accepts(order) {
+			if order, found := s.sweep(); found && s.judge.accepts(order) {
+				if s.judge != s.search {
+					k.report.Hinted++
+				}
 				return true
 			}
 		}
@@ -76,7 +79,7 @@ func (s *scout) sweep() (order []*operation, found bool) {
 			continue
 		}
 		if s.lost = false; s.complete(t.state) {
-			return t.order(), true
+			return s.order(t), true
 		}
 		s.extend(depth, t)
 	}
@@ -144,9 +147,10 @@ func (s *scout) hash(state groupState) uint64 {
 	return sum
 }
 
-func (t *trail) order() (order []*operation) {
+// order returns a trail as the judge's operations, which have the same numbers.
+func (s *scout) order(t *trail) (order []*operation) {
 	for ; t.before != nil; t = t.before {
-		order = append(order, t.last)
+		order = append(order, s.judge.operations[t.last.number-1].Input.(*operation))
 	}
 	slices.Reverse(order)
 	return order

@@ -91,6 +91,7 @@ type cluster struct {
 	load        *workload.Workload
 	record      *check.Recorder
 	epochs      map[epochID]*epoch
+	written     written
 	timelines   map[int][]moment // by partition, if there is a limit on age
 	clockSpread time.Duration    // the furthest that the nodes' clocks have been apart
 	mayRise     bool             // an operator has asked to finish the upgrade
@@ -104,7 +105,7 @@ type cluster struct {
 
 // runCluster founds a cluster, lets the plot break it and bring it back, and checks the outcome.
 func runCluster(r *run, shape shape, plot func(*cluster) error) error {
-	c := &cluster{ledger: newLedger(r), shape: shape, epochs: map[epochID]*epoch{}}
+	c := &cluster{ledger: newLedger(r), shape: shape, epochs: map[epochID]*epoch{}, written: written{}}
 	c.record = check.NewRecorder("sim", 0, func() int64 { return 1 + int64(r.world.Now()) })
 	r.tracef("%+v", c.shape)
 	c.build()
@@ -126,6 +127,7 @@ func runCluster(r *run, shape shape, plot func(*cluster) error) error {
 		return err
 	}
 	options := check.Options{Revived: c.revived, ExpirySlack: 3 * time.Millisecond, Shortening: 0.015, HistoryAge: c.shape.node.HistoryAge, SlowestWrite: shortestTimeout}
+	options.Hint = c.written.after
 	if c.shape.drifts { // the clocks of deadlines drift too
 		options.ClockDrift = 0.025
 		options.Shortening += options.ClockDrift
@@ -142,6 +144,7 @@ func runCluster(r *run, shape shape, plot func(*cluster) error) error {
 		"subscriptions": report.Subscriptions, "subscriptions cut short": report.Dropped, "messages heard": report.Heard,
 		"transactions across slots": report.Crossings, "flushes": report.Flushes, "calls that a gateway left in doubt": report.Unknown,
 		"transactions refused in a calm, for a fault and rivals": report.Outwaited,
+		"groups that a hint put in order":                        report.Hinted,
 	} {
 		r.counts[what] += n
 	}

@@ -77,6 +77,7 @@ func (s *server) start() {
 	cfg.Profile, cfg.Arena, cfg.ReadLeases = s.profile, s.arena, s.usesLeases()
 	cfg.Log = c.logger(s.String(), func(l logLine) { c.heard(s, l) })
 	cfg.Observe = func(m *partmap.Map, d *consensus.Delta) { c.observe(s, m, d) }
+	cfg.ObserveRecord = c.written.note
 	for _, other := range c.servers {
 		if other != s && other.inService {
 			cfg.Join = append(cfg.Join, other.seedAddr())

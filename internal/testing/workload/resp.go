@@ -2,6 +2,7 @@ package workload
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"io"
 	"strconv"
@@ -30,7 +31,9 @@ func appendHeader(b []byte, kind byte, n int) []byte {
 	return append(strconv.AppendInt(append(b, kind), int64(n), 10), "\r\n"...)
 }
 
-// readReply reads one RESP2 value, in the form of check.Event's Reply.
+// ParseReply returns one RESP2 value in the form of check.Event's Reply.
+func ParseReply(b []byte) (any, error) { return readReply(bufio.NewReader(bytes.NewReader(b)), 0) }
+
 func readReply(r *bufio.Reader, depth int) (any, error) {
 	raw, err := r.ReadSlice('\n')
 	if err != nil {
