@@ -73,7 +73,7 @@ A race build of three nodes with two workers each, over TLS, ran the on-sale, fl
 
 Twelve bugs are planted in the new code, and each has a direct test. The simulator catches six within ten seeds of `pipelines`. It had not caught a glance with no roll call, or a sheaf that outlives a seal, after ten minutes on a crowded machine, so only their tests guard those.
 
-Of 250 new seeds of `pipelines`, one failed: in seed 1075 at b39be11e, two keys expired 13 and 21 ms early, after three nodes had been paused with their clocks stopped, and then all had lost power. Both ways take a deadline from the same clock. It has not been traced further.
+Of 250 new seeds of `pipelines`, one failed: in seed 1075 at b39be11e, two keys expired 13 and 21 ms early, after three nodes had been paused with their clocks stopped, and then all had lost power. Both ways take a deadline from the same clock. [The cause](bugs/a-power-cut-after-a-pause-ended-holds-early.md) was in the saved time.
 
 ## How it differs from the prototype
 

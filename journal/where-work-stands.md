@@ -9,7 +9,6 @@ Delete each line when it is done.
 ## Losses and wrong answers, which come before more speed work
 
 - A supervised gateway's crash loses an element if its connection is closing, cut off or past 32 MiB (`advanceTrail` and `refuseRest` break the trail). It was found by reading, and has no case. The same goes if the next gateway is of another release, which a reader of old trails could mend.
-- `pipelines` seed 1075 at b39be11e: keys expired 13 to 21 ms early, after stopped clocks, a jump and a power cut. It may be the stated limit, unexcused, or [the missing margin](bugs/links-gave-lifetimes-no-margin.md).
 - A second reader calls five of "What no server can prevent" [choices](bugs/tests-that-were-eased.md). Mend them, or list them elsewhere.
 - The order of messages that broke once with rarer ticks was not found again in 2,250 seeds.
 - By reading only: if a copy with a full disk restarts in the middle of a search for history, an unnamed stream there may wait until it has room.

@@ -145,6 +145,9 @@ func (a *Agent) heardBeat(p *contact, m *message, now host.Instant) {
 	p.stopwatches = m.Stopwatches
 	a.readPeerClock(p)
 	a.readStopwatch(p)
+	if a.unsaved {
+		a.saveClock()
+	}
 	a.Copies.Bookings().Hear(p.id, m.Bookings, a.Node.MemoryRoom(), now)
 	heard := detect.Heartbeat{Next: b.Next, Vitals: b.Vitals}
 	if b.EchoBoot == a.self.Boot && b.Echo > p.echo {

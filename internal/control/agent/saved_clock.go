@@ -22,6 +22,7 @@ import (
 type savedClock struct {
 	savedAt   host.Instant
 	lastSaved clockfile.Times
+	unsaved   bool                    // a peer's clock is not where that has it
 	authors   map[partmap.Member]bool // of the last branches of the logs that the node loaded
 	earlier   []peerClock             // their clocks, once this node's is set
 	stopwatches
@@ -102,13 +103,17 @@ func (a *Agent) startClock(offset time.Duration, from []partmap.NodeID, now host
 	for _, c := range t.Clocks {
 		if of := (partmap.Member{Node: partmap.NodeID(c.Node), Boot: partmap.BootID(c.Boot)}); a.authors[of] || len(a.unloaded) > 0 {
 			reading := partition.Reading{Offset: own + millis(c.AheadMs), Trip: millis(c.TripMs), Taken: a.Since, Drift: drift}
-			a.earlier = append(a.earlier, peerClock{of, reading})
+			reading.SeenMs = t.ClockMs + c.AheadMs
+			if i := slices.IndexFunc(t.Stopwatches, func(w clockfile.Stopwatch) bool { return w.Boot == c.Boot }); i >= 0 {
+				reading.SeenMs -= t.Stopwatches[i].AgeMs // which the same heartbeats have read
+			}
+			a.earlier = append(a.earlier, peerClock{of: of, Reading: reading})
 		}
 	}
 }
 
 // saveClock has the times saved: every ClockSave while a key has a deadline, and otherwise if they have moved apart.
-// A step of the wall clock is saved at once.
+// A step of the wall clock is saved at once, and so is a pause of any clock, or the first reading of one.
 func (a *Agent) saveClock() {
 	wallMs, now := a.host.Wall().UnixMilli(), a.host.Now()
 	clockMs := a.Clock.NowMs(now)
@@ -117,7 +122,7 @@ func (a *Agent) saveClock() {
 	}
 	last := &a.lastSaved
 	moved := millis(clockMs - wallMs - (last.ClockMs - last.WallMs)).Abs()
-	if moved <= a.Timing.ClockStep/4 && now.Sub(a.savedAt)+a.period < a.Timing.ClockSave {
+	if !a.unsaved && moved <= inStep && now.Sub(a.savedAt)+a.period < a.Timing.ClockSave {
 		return
 	}
 	t := a.readTimes(wallMs, now)
@@ -125,7 +130,7 @@ func (a *Agent) saveClock() {
 		a.lastSaved = *t
 		a.Node.SaveTimes(t)
 	}
-	a.savedAt = now
+	a.savedAt, a.unsaved = now, false
 }
 
 // overlap reports that two readings can both be of one clock that has kept its distance.

@@ -61,7 +61,10 @@ type Reading struct {
 	Offset time.Duration // from this node's Instants, at least
 	Trip   time.Duration // by which it may be more
 	Taken  host.Instant
-	Drift  time.Duration // by which that clock may have moved either way before it stopped, if it was read in an earlier run
+
+	// These are set if it was read in an earlier run.
+	Drift  time.Duration // by which that clock may have moved either way before it stopped
+	SeenMs int64         // what it showed when it was last seen to run
 }
 
 // outdates reports that a reading is later than another, and contradicts it. Nodes that shared no partition have had no
@@ -98,18 +101,26 @@ func (k *Clock) predecessorsClock(l *log.Log, t Moment) (_ Span, known bool) {
 	heard, known := t.Peer(from)
 	told := from == k.from && k.reading != (Reading{})
 	if known && (!told || !k.reading.outdates(heard)) {
-		return allowForDrift(l, heard.At(t.Now), heard.Drift.Milliseconds(), t.NowMs), true
+		return allowForUnseen(l, heard, t), true
 	}
 	return k.reading.At(t.Now), told
 }
 
-// allowForDrift widens the times of a clock. That adds to the lag at each restart, so if the clock was in step with
-// this node's, it gets only what is left of MostLagMs. This node's may itself be inStepMs late.
-func allowForDrift(l *log.Log, theirs Span, driftMs, nodeMs int64) Span {
-	if behind := nodeMs - theirs.FromMs; behind >= -inStepMs && nodeMs-theirs.ToMs <= inStepMs {
-		driftMs = min(driftMs, max(MostLagMs-inStepMs-behind-lagAt(l.Branch.LevelMs, theirs.FromMs), 0))
+// allowForUnseen gives the times of a clock, widened if it was read in an earlier run. Between that reading and the stop it
+// may have drifted. If the log has later records, it may also have stood still for a pause before it gave their deadlines.
+// Allowing for those adds to the lag at each restart. So if the clock was in step with this node's, drift gets only what is
+// left of MostLagMs, and a pause half of that. This node's may itself be inStepMs late.
+func allowForUnseen(l *log.Log, r Reading, t Moment) Span {
+	theirs, driftMs, leftMs := r.At(t.Now), r.Drift.Milliseconds(), int64(MostLagMs-inStepMs)
+	if behind := t.NowMs - theirs.FromMs; behind >= -inStepMs && t.NowMs-theirs.ToMs <= inStepMs {
+		leftMs = min(max(leftMs-behind-lagAt(l.Branch.LevelMs, theirs.FromMs), 0), leftMs)
+		driftMs = min(driftMs, leftMs)
 	}
-	return Span{theirs.FromMs - driftMs, theirs.ToMs + driftMs}
+	var pauseMs int64
+	if r.SeenMs != 0 && l.TimeMs+inStepMs >= r.SeenMs-lagAt(l.Branch.LevelMs, r.SeenMs) {
+		pauseMs = leftMs / 2
+	}
+	return Span{theirs.FromMs - max(driftMs, pauseMs), theirs.ToMs + driftMs}
 }
 
 // TakeOver sets a new active's time. If the log is far ahead of the node's clock, time counts on from the log's end.

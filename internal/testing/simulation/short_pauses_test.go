@@ -79,3 +79,26 @@ func (c *cluster) expectLife(client *caller, key string, given, life time.Durati
 		c.violate("%s has gained between %v and %v", key, least, most)
 	}
 }
+
+// The clock files are then from before the pause, unless it has been noticed and saved.
+func TestAPowerCutJustAfterAPauseEndsNoHoldEarly(t *testing.T) {
+	plot := func(pause, served time.Duration) func(*cluster) {
+		return func(c *cluster) {
+			c.askActive("+OK", "SET earlier ann EX 60")
+			c.expect(c.pass(time.Second + time.Duration(c.rand.IntN(250))*ms))
+			s := c.active()
+			shopper := c.call(s)
+			s.Process().PauseWithClock()
+			c.expect(c.pass(pause))
+			s.Process().Resume()
+			c.expect(c.pass(served))
+			given := c.world.Now()
+			shopper.send("SET hold ann EX 60").expect("+OK")
+			c.stopAllFor(0, func() {})
+			c.expectLife(c.call(c.active()), "hold", given, time.Minute)
+		}
+	}
+	underSeeds(t, "three copies", 4, func(t *testing.T, r *run) { onThree(t, r, plot(45*ms, 0)) })
+	underSeeds(t, "one copy", 4, func(t *testing.T, r *run) { onALoneNode(t, r, plot(100*ms, 0)) })
+	underSeeds(t, "a long pause", 4, func(t *testing.T, r *run) { onALoneNode(t, r, plot(200*ms, 80*ms)) })
+}
