@@ -49,12 +49,11 @@ That proof does not cover a caller whose two connections go [straight to one nod
 **Third fix.** An independent tester (a model) showed that a read passed a subscription which was pipelined behind a `SET`, since that was listed only once the `SET` was answered. It is now listed at once (`TestAReadFollowsASubscriptionThatIsBehindAnUnansweredCommand`). So the read also waits for a slow script that is ahead of the subscription, for up to the timeout. Its find of [a new connection](read-passed-a-new-connections-subscription.md) has a page of its own.
 
 **Fourth fix.** The same tester showed it behind a `GET`, which was waiting for its own poll: on v0.4.0, 9 of 1,315 results were never heard. A connection now lists all the subscriptions in its input whenever a command is held, up to one that may block or change the user. A read does not wait for a subscription that is itself waiting for that read. None of 880 was missed then (`TestAReadFollowsASubscriptionThatIsBehindARead`, `TestReadsDoNotWaitForEachOthersLaterSubscriptions`). It costs one search of the held input for the word `subscribe`, which was not measured.
-One that arrives during the wait is listed too (`TestAReadFollowsASubscriptionThatArrivesWhileItsConnectionWaits`), unless the connection is in line for an overloaded worker, which reads it only at its turn.
+One that arrives during the wait is listed too (`TestAReadFollowsASubscriptionThatArrivesWhileItsConnectionWaits`).
 
 **Fifth fix.** `TestAReadOfAChannelsNameFollowsAnEarlierSubscription` failed when an unrelated change moved one of its short writes. A subscriber whose socket was full for a moment passed for one that had stopped reading. That now takes 250 ms with no progress, for which a read of its channel's name can wait.
 
-**Still open, with no fix tried for want of time.**
-
-- A connection in line for an overloaded worker (`TestKnownIssueAReadPassesASubscriptionThatWaitsItsTurn`). That test held for a while, since it tried only moments at which the turn came before the read. Reading such connections at once would undo [what lets a gateway serve a surge](../gateway-overload.md#a-surge-of-single-commands).
+**Sixth fix.** A connection in line for an overloaded worker is now read as its input comes, until 16 KiB of that waits (`TestAReadFollowsASubscriptionThatWaitsItsTurn`). Redis keeps no order past that much either. This undoes part of [what helped a surge of single commands](../gateway-overload.md#a-surge-of-single-commands), which had gone from 0.64 to about 0.8 of the capacity with two changes together. The cost has not been measured.
+Refusing a subscription that is read late would not help, since its client subscribes again and has missed the result all the same. Holding reads until every such connection has had its turn would delay all light clients.
 
 The same at a handover [has been fixed](a-handover-split-one-server-in-two.md).

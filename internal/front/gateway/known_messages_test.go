@@ -35,37 +35,6 @@ func TestKnownIssueAReadPassesAnUnreadSubscriptionOnANodeOfSeveral(t *testing.T)
 	known.Issue(t, count.String() == ":0", "PUBLISH gave %s", count)
 }
 
-// It depends on how near the subscriber's turn is, so several moments are tried.
-func TestKnownIssueAReadPassesASubscriptionThatWaitsItsTurn(t *testing.T) {
-	t.Parallel()
-	var count string
-	for moment := 0 * ms; moment < 30*ms && count != ":0"; moment += ms/4 + moment/2 {
-		count = countInAnOverload(newSerialWorld(t, gateway.Config{}), moment)
-	}
-	known.Issue(t, count == ":0", "PUBLISH gave %s", count)
-}
-
-func countInAnOverload(w *world, moment time.Duration) string {
-	w.ShortIO = 0
-	caller, publisher := w.dial().says("DEL a", ":0"), w.dialer("a")().says("PUBLISH a 0", ":0")
-	var crowd []*conn
-	for range 600 {
-		crowd = append(crowd, w.dial().says("PING", "+PONG"))
-	}
-	sub, front := w.dial().says("PING", "+PONG"), w.front.Process()
-	front.Pause()
-	for _, c := range append(crowd, sub) {
-		c.send(slices.Repeat([]string{"PING"}, 1100)...) // under 16 KiB
-	}
-	w.pass(ms)
-	front.Resume()
-	w.pass(moment)
-	sub.send("SUBSCRIBE a")
-	w.pass(w.Jitter) // so that it arrives first
-	caller.says("GET a", "_")
-	return publisher.send("PUBLISH a 42").next().String()
-}
-
 // journal/bugs/message-waited-for-a-script.md
 func TestKnownIssueMailWaitsBehindADirectMessageThatWaitsForAScript(t *testing.T) {
 	w := newWorld(t, gateway.Config{})

@@ -2,8 +2,10 @@ package gateway_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/baton/internal/front/gateway"
 )
@@ -212,4 +214,35 @@ func TestAReadFollowsASubscriptionThatArrivesWhileItsConnectionWaits(t *testing.
 	w.Slow(w.front, w.active(far), 100*ms, 0)
 	sub.blocks("SET "+far+" 1", "WAIT 0 0").blocks("SUBSCRIBE a")
 	caller.says("GET a", "_", "PUBLISH a 42", ":1")
+}
+
+// It depends on how near the subscriber's turn is, so several moments are tried.
+func TestAReadFollowsASubscriptionThatWaitsItsTurn(t *testing.T) {
+	t.Parallel()
+	for moment := 0 * ms; moment < 30*ms; moment += ms/4 + moment/2 {
+		if count := countInAnOverload(newSerialWorld(t, gateway.Config{}), moment); count != ":1" {
+			t.Fatalf("after %v, PUBLISH gave %s", moment, count)
+		}
+	}
+}
+
+func countInAnOverload(w *world, moment time.Duration) string {
+	w.ShortIO = 0
+	caller, publisher := w.dial().says("DEL a", ":0"), w.dialer("a")().says("PUBLISH a 0", ":0")
+	var crowd []*conn
+	for range 600 {
+		crowd = append(crowd, w.dial().says("PING", "+PONG"))
+	}
+	sub, front := w.dial().says("PING", "+PONG"), w.front.Process()
+	front.Pause()
+	for _, c := range append(crowd, sub) {
+		c.send(slices.Repeat([]string{"PING"}, 1100)...) // under 16 KiB
+	}
+	w.pass(ms)
+	front.Resume()
+	w.pass(moment)
+	sub.send("SUBSCRIBE a")
+	w.pass(w.Jitter) // so that it arrives first
+	caller.says("GET a", "_")
+	return publisher.send("PUBLISH a 42").next().String()
 }

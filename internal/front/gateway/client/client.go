@@ -144,9 +144,6 @@ func (c *client) read() (open, unread bool) {
 	if c.Closed() || c.Socket == nil {
 		return false, false
 	}
-	if c.readsAtItsTurn() && !c.changes.underWay() {
-		return true, false
-	}
 	c.Socket.Mute(false)
 	if unread = c.listen(); c.changes.underWay() {
 		c.extendRun()
@@ -356,7 +353,7 @@ func (c *client) sleep(deadline host.Instant) {
 	if c.waiting.Line != nil {
 		deadline = min(deadline, c.waiting.Until)
 	}
-	c.Socket.Mute(c.waiting.Line == &c.worker.turns.Line && !c.changes.underWay()) // its turn is near, and one read will then do for all that has come
+	c.Socket.Mute(c.readsAtItsTurn())
 	c.task.RunBy(min(deadline, c.out.Shrink(c.worker.Now)))
 	if bytes := c.memory(); bytes >= smallBytes || c.charged != 0 {
 		c.charge(bytes)

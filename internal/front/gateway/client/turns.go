@@ -174,9 +174,10 @@ func (c *client) staysInLine() bool {
 	return c.waiting.Line != nil && !c.gone && c.worker.Now < c.waiting.Until
 }
 
-// readsAtItsTurn reports that a client has no reason to read before then, whatever else its task runs for.
+// readsAtItsTurn reports that a client has no reason to read before then. With less input it has one: a subscription may
+// come, which other clients' reads must follow (unconfirmed.go).
 func (c *client) readsAtItsTurn() bool {
-	return c.waiting.Line == &c.worker.turns.Line && len(c.Socket.Input()) < readAheadBytes && !c.out.Blocked && !c.Closing()
+	return c.waiting.Line == &c.worker.turns.Line && len(c.Socket.Input()) >= readAheadBytes && !c.changes.underWay()
 }
 
 func (c *client) takeTurn() {
