@@ -22,6 +22,16 @@
 
 **Test.** `TestANewCopyWithNoRoomDoesNotTakeHistoryForLost`.
 
+## A restarted copy wanted its history for ever
+
+**How it showed.** It was found by reading. A copy trimmed a name's history for a full disk, and restarted. Once the name no longer needed that history, the copy went on searching for as long as it had no room. So an unnamed stream from before it waited, where it should get a snapshot. Nothing was lost.
+
+**Cause.** Only memory told such a trim from history that had yet to be fetched.
+
+**Fix.** The file `bounds` has that point too, in a second block that level 4 never writes.
+
+**Test.** `TestARestartedCopyStopsWantingThatOnceNoNameDoes`. Its first two forms passed without the fix, since one more trim also ends the search.
+
 ## Left as it is
 
 While one planned copy has no room for a name's history, a drain of another member waits: it had not ended after 90 s. The member that would leave holds that history, so this is the safe side. The manual says so.

@@ -129,24 +129,33 @@ type Bounds struct {
 	_             struct{} `cbor:",toarray"`
 	Generation    uint32
 	Trimmed, Gone record.Point
+	// CrowdedOut is zero unless it is past Trimmed, which needs format level 5. So it is stored apart.
+	CrowdedOut record.Point `cbor:"-"`
 }
 
 // Bounds returns the copy's.
 func (f *Files) Bounds() Bounds {
-	return Bounds{Generation: f.Base.Generation, Trimmed: f.older.trimmed, Gone: f.older.gone}
+	o := &f.older
+	b := Bounds{Generation: f.Base.Generation, Trimmed: o.trimmed, Gone: o.gone}
+	if o.crowdedOut.Index > o.trimmed.Index {
+		b.CrowdedOut = o.crowdedOut
+	}
+	return b
 }
 
 // StoresBounds reports whether there are any to store.
-func (f *Files) StoresBounds() bool { return later(f.older.trimmed, f.older.gone).Index > 0 }
+func (f *Files) StoresBounds() bool {
+	return max(f.older.trimmed.Index, f.older.gone.Index, f.older.crowdedOut.Index) > 0
+}
 
 // LoadBounds ignores the bounds of a copy that has been replaced since.
 func (f *Files) LoadBounds(l *log.Log, b Bounds) {
 	o := &f.older
-	if b.Generation != f.Base.Generation || b.Trimmed.Index > f.Base.Index {
+	if b.Generation != f.Base.Generation || max(b.Trimmed.Index, b.CrowdedOut.Index) > f.Base.Index {
 		return
 	}
 	start := l.PiecesStart() // a crash may have kept a segment that was being removed
-	o.trimmed, o.gone = earlier(b.Trimmed, start), earlier(b.Gone, start)
+	o.trimmed, o.gone, o.crowdedOut = earlier(b.Trimmed, start), earlier(b.Gone, start), earlier(b.CrowdedOut, start)
 }
 
 // LoadOlder is given the pieces from before the snapshot that a restart has found, in order.

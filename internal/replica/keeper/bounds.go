@@ -7,6 +7,7 @@ package keeper
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"slices"
 	"sync/atomic"
@@ -50,6 +51,13 @@ func (k *Keeper) storeBounds() {
 	}
 	w := blockfile.Create(k.disk, boundsFile, k.boundsLabel())
 	w.Value(all)
+	if slices.ContainsFunc(all, func(b copyBounds) bool { return b.Bounds.CrowdedOut.Index > 0 }) {
+		crowdedOut := make([]record.Point, len(all))
+		for i, b := range all {
+			crowdedOut[i] = b.Bounds.CrowdedOut
+		}
+		w.Value(crowdedOut)
+	}
 	w.End()
 	if err := w.Commit(boundsFile, 0); !k.failed(err) {
 		k.bounds = all
@@ -63,6 +71,15 @@ func (k *Keeper) readBounds(disk host.Disk) (all []copyBounds, _ error) {
 	if err == nil {
 		defer f.Close()
 		err = f.Value(&all)
+	}
+	var crowdedOut []record.Point
+	if err == nil {
+		if err = f.Value(&crowdedOut); errors.Is(err, io.EOF) { // no copy has any
+			err = nil
+		}
+	}
+	for i := range min(len(all), len(crowdedOut)) {
+		all[i].Bounds.CrowdedOut = crowdedOut[i]
 	}
 	return all, blockfile.ReadError(boundsFile, err)
 }

@@ -10,9 +10,12 @@ import (
 
 // NoteNeed tells the search for older history which name it is for, if any. It reports whether the trim point has moved.
 func (v View) NoteNeed(now host.Instant) (moved bool) {
+	if v.Level < format.Level5 { // or the copy has just been loaded, and knows no level yet
+		return false
+	}
 	var need files.Need
 	for r := range v.Names.Named {
-		if !r.Reset && v.Files.Lacks(v.Log, r.Seq) && v.Level >= format.Level5 {
+		if !r.Reset && v.Files.Lacks(v.Log, r.Seq) {
 			need = files.Need{Named: true, After: max(need.After, r.Seq)}
 		}
 	}

@@ -102,6 +102,26 @@ func TestARestartedCopyStillWantsWhatItsFullDiskTrimmed(t *testing.T) {
 	})
 }
 
+// Otherwise a stream from before its history would wait until it has room.
+func TestARestartedCopyStopsWantingThatOnceNoNameDoes(t *testing.T) {
+	playWithAName(t, setOfThree, 1<<30, func(c *cluster) {
+		first := c.active()
+		defer c.crowdOut(first)()
+		for range 5 { // until it has nothing more to trim
+			first.Disk().Capacity = first.Disk().Used() + c.shape.node.JournalBytes
+			c.expect(c.pass(time.Second))
+		}
+		c.crash("fault: power cut", true, c.inService()...)
+		c.heal()
+		c.expect(c.pass(10 * time.Second))
+		if !first.copyOf(0).LacksHistory() {
+			c.violate("it has given up what the name needs")
+		}
+		c.pipeline(c.active(), "CHANGES.FORGET 0 audit\r\n").expect("+OK")
+		c.expect(c.await("the end of its search", 5*time.Second, func() bool { return !first.copyOf(0).LacksHistory() }))
+	})
+}
+
 func TestANameIsToldOnceEveryFullDiskHasTrimmedItsHistory(t *testing.T) {
 	playWithAName(t, setOfThree, 1<<30, func(c *cluster) {
 		defer c.crowdOut(c.inService()...)()
