@@ -9,9 +9,8 @@ Delete each line when it is done.
 ## Losses and wrong answers, which come before more speed work
 
 - A supervised gateway's crash loses an element if its connection is closing, cut off or past 32 MiB (`advanceTrail` and `refuseRest` break the trail). It was found by reading, and has no case. The same goes if the next gateway is of another release, which a reader of old trails could mend.
-- A second reader calls five of "What no server can prevent" [choices](bugs/tests-that-were-eased.md). Mend them, or list them elsewhere.
+- A second reader calls two of "What no server can prevent", both about gateways, [choices](bugs/tests-that-were-eased.md). Mend them, or list them elsewhere.
 - The order of messages that broke once with rarer ticks was not found again in 2,250 seeds.
-- By reading only: if a copy with a full disk restarts in the middle of a search for history, an unnamed stream there may wait until it has room.
 
 ## Failures that can turn CI red
 
@@ -45,6 +44,7 @@ About one simulated seed in 300 fails, and any change of timing deals the seeds 
 ## Surges and large clusters
 
 - [Credit](credit.md) left nothing in doubt in simulated surges. Four real runs on a starved machine left 1 to 7,085 writes in doubt, untraced. Its table needs a quiet run: `go run ./benchmarks surge --cases surge --valkey none --baton OLD --baton ''`. The floors of heavy requests and crossings still add up over gateways. Deferral is not begun.
+- Connections in line are now [read as their input comes](bugs/read-passed-a-subscription.md). What that costs `benchmarks surge --cases singles` has not been measured.
 - A bare write in doubt holds up its connection's healthy partitions.
 - [The pulse](pulse.md) has not run on more than 36 real nodes, nor across machines. A node that keeps using up its processor quota now keeps its roles, and so slows the whole cluster to a sixth. One with 3% of a core left 23 writes in doubt.
 - Not begun: voters with no copies, resigning for slow commits, the drills at sixty nodes, quick healing, and every run on separate machines.
