@@ -11,7 +11,8 @@ import (
 // A hint comes from the server that is being judged, so it is no evidence. What those scouts find is replayed against the
 // model that the record alone gives, with its gaps, as any scout's order is. A wrong hint can lose nothing but time.
 
-// hintedSteps returns the steps that the hint has for each group in a gap, which lasts through a sequence.
+// hintedSteps returns the steps that the hint has for each group in a gap, which lasts through a sequence. It leaves out
+// a group that they do not bring to the gap's snapshot.
 func (k *checker) hintedSteps(p *partition, gap step, before map[string]keyspace, through int64) map[string][]step {
 	if k.Hint == nil {
 		return nil
@@ -23,32 +24,32 @@ func (k *checker) hintedSteps(p *partition, gap step, before map[string]keyspace
 	// These copies keep the hint out of the history, and its faults out of the report.
 	aside, groups := *k, maps.Clone(before)
 	aside.report = Report{}
-	hinted := &partition{id: p.id, groups: p.groups, history: history{changes: map[int64]*logged{}, steps: map[string][]step{}}}
+	hinted := &partition{id: p.id, groups: p.groups, history: history{changes: map[int64]*logged{}, marks: p.hintedMarks, steps: map[string][]step{}}}
 	for transaction := range k.Hint(p.id, gap.seq-1) {
-		var changes []*logged
-		for _, c := range transaction {
-			hinted.changes[c.Seq] = &logged{Change: c, first: first}
-			changes = append(changes, hinted.changes[c.Seq])
-		}
-		if len(changes) == 0 || changes[0].Seq > through {
+		if len(transaction) == 0 || transaction[0].Seq > through {
 			break
+		}
+		changes := make([]*logged, len(transaction))
+		for i, c := range transaction {
+			changes[i] = &logged{Change: c, first: first}
+			hinted.changes[c.Seq] = changes[i]
+			k.noteMarks(hinted, changes[i], c.Value)
 		}
 		aside.applyTransaction(hinted, groups, changes, gap.notBefore)
 	}
-	if gap.first != nil {
-		maps.DeleteFunc(hinted.steps, func(tag string, _ []step) bool { return !groups[tag].resembles(gap.groups[tag]) })
-		for tag := range p.groups {
-			if hinted.steps[tag] == nil && before[tag].resembles(gap.groups[tag]) && groups[tag].resembles(gap.groups[tag]) {
-				hinted.steps[tag] = []step{}
-			}
+	steps := map[string][]step{}
+	for tag := range p.groups {
+		if gap.first == nil || groups[tag].resembles(gap.groups[tag]) {
+			steps[tag] = hinted.steps[tag]
 		}
 	}
-	return hinted.steps
+	return steps
 }
 
 // hintedScouts returns scouts that follow the hint through the gaps of m, or none if it says nothing of those.
-func (k *checker) hintedScouts(m groupModel, tag string, calls []*call, judge *search[groupState, *operation]) []*scout {
+func (k *checker) hintedScouts(p *partition, tag string, m groupModel, judge *search[groupState, *operation]) []*scout {
 	var (
+		calls     = p.groups[tag]
 		guide     []step
 		entrances []entrance
 		helps     bool
@@ -65,7 +66,12 @@ func (k *checker) hintedScouts(m groupModel, tag string, calls []*call, judge *s
 	if !helps {
 		return nil
 	}
-	m.guide, m.shown = guide, withShownIn(guide, m.shown, calls)
+	m.shown = maps.Clone(m.shown)
+	for _, c := range calls {
+		if change := p.hintedMarks[c.Mark]; change != nil && c.Fate == doubtful && m.shown[c] == 0 {
+			m.shown[c] = change.first.got
+		}
+	}
 	var scouts []*scout
 	for _, guide := range [][]step{guide, k.byDeadlines(guide)} {
 		if m.guide = guide; guide != nil {
@@ -75,17 +81,6 @@ func (k *checker) hintedScouts(m groupModel, tag string, calls []*call, judge *s
 		}
 	}
 	return scouts
-}
-
-// withShownIn adds the writes in doubt whose marks are only in a guide's hinted steps.
-func withShownIn(guide []step, shown map[*call]int64, calls []*call) map[*call]int64 {
-	shown, first := maps.Clone(shown), newNeeds(guide).first
-	for _, c := range calls {
-		if at, inGuide := first[c.Mark]; inGuide && c.Fate == doubtful && shown[c] == 0 {
-			shown[c] = guide[at].first.got
-		}
-	}
-	return shown
 }
 
 // entrance is the first hinted step of a gap. The judge lets no write into a gap before the calls that were answered

@@ -24,7 +24,8 @@ func TestManyReadsAtOnceGetAVerdict(t *testing.T) {
 }
 
 // rush is a right history that no stream shows. Sixteen connections pipeline their calls on a few keys, and replies come late.
-func rush(seed uint64) (events []check.Event) {
+// A call is sent, and is answered, up to so many milliseconds from when it takes effect.
+func rush(seed uint64, ahead, behind int64) (events []check.Event, changes []check.Change) {
 	random, values := rand.New(rand.NewPCG(seed, 0)), map[string]any{}
 	var sent, got [16]int64
 	for i := range int64(400) {
@@ -43,19 +44,27 @@ func rush(seed uint64) (events []check.Event) {
 		default:
 			e = callAt("x", now, "GET "+key, values[key])
 		}
+		if value, exists := values[key].(string); value != old {
+			c := check.Change{Seq: int64(len(changes) + 1), Op: "put", Key: key, Type: "string", Value: value, Last: true}
+			if !exists {
+				c.Op = "delete"
+			}
+			changes = append(changes, c)
+		}
 		if slices.Contains(e.Commands[0], mark) {
 			e.Mark = mark
 		}
-		sent[conn], got[conn] = max(sent[conn], now-random.Int64N(40)), max(got[conn], now+random.Int64N(10))
+		sent[conn], got[conn] = max(sent[conn], now-random.Int64N(ahead)), max(got[conn], now+random.Int64N(behind))
 		e.Conn, e.Sent, e.Got = conn+1, sent[conn]*1e6, got[conn]*1e6
 		events = append(events, e)
 	}
-	return events
+	return events, changes
 }
 
 func TestARushInAGapGetsAVerdict(t *testing.T) {
 	for seed := range uint64(4) {
-		if report := check.Check(written(0, rush(seed)...), check.Options{}); !report.OK() {
+		events, _ := rush(seed, 40, 10)
+		if report := check.Check(written(0, events...), check.Options{}); !report.OK() {
 			t.Fatalf("seed %d: %v", seed, report)
 		}
 	}

@@ -105,7 +105,7 @@ type cluster struct {
 
 // runCluster founds a cluster, lets the plot break it and bring it back, and checks the outcome.
 func runCluster(r *run, shape shape, plot func(*cluster) error) error {
-	c := &cluster{ledger: newLedger(r), shape: shape, epochs: map[epochID]*epoch{}, written: written{}}
+	c := &cluster{ledger: newLedger(r), shape: shape, epochs: map[epochID]*epoch{}}
 	c.record = check.NewRecorder("sim", 0, func() int64 { return 1 + int64(r.world.Now()) })
 	r.tracef("%+v", c.shape)
 	c.build()
@@ -183,7 +183,7 @@ func (c *cluster) finishLoad() error {
 	finished := false
 	c.clients.Go(func() {
 		_ = c.load.Finish() // if it fails, so does the record's check
-		finished = true
+		finished, c.written.over = true, true
 	})
 	return c.await("the clients to finish", 5*time.Minute, func() bool { return finished })
 }

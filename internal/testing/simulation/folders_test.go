@@ -270,7 +270,7 @@ func TestANewNodeAtAnAbsentNodesAddressIsNotThatNode(t *testing.T) {
 func TestANodeJoinsNoneOfTwoClusters(t *testing.T) {
 	underLoad(t, nodes(3), func(c *cluster, wait func(time.Duration)) {
 		stranger, joiner := c.servers[3], c.servers[4]
-		other := &cluster{ledger: newLedger(c.run), shape: c.shape, record: c.record, epochs: map[epochID]*epoch{}, written: written{}, servers: []*server{stranger}}
+		other := &cluster{ledger: newLedger(c.run), shape: c.shape, record: c.record, epochs: map[epochID]*epoch{}, servers: []*server{stranger}}
 		c.servers = slices.Delete(c.servers, 3, 4)
 		stranger.cluster, stranger.inService = other, true
 		stranger.start()

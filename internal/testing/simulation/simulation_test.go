@@ -48,6 +48,7 @@ func TestSampleOfCluster(t *testing.T) {
 	sample(t, Cluster, 48,
 		"epochs: failover", "epochs: recovery", "epochs: handover", "epochs: grow", "epochs: shrink", "checkpoints", "snapshots", "trims", "refills",
 		"streams ended", "streams rolled back", "streams from a snapshot", "calls in doubt", "bad disks made good", "damage found", "copies compared", "sieges",
+		"groups that a hint put in order",
 	)
 }
 

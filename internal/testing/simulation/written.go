@@ -1,8 +1,8 @@
 package simulation
 
 import (
+	"cmp"
 	"iter"
-	"maps"
 	"math"
 	"slices"
 
@@ -13,7 +13,10 @@ import (
 )
 
 // written keeps all changes that actives have logged, so that the checker gets a hint where history was trimmed unread.
-type written map[record.PartitionID]map[record.BranchID]*writtenBranch
+type written struct {
+	branches map[record.PartitionID][]*writtenBranch
+	over     bool // the clients have finished, so later changes are of no call in their record
+}
 
 type writtenBranch struct {
 	record.Branch
@@ -22,20 +25,24 @@ type writtenBranch struct {
 }
 
 // note takes no lock and draws nothing, so a seed runs as it would without it.
-func (w written) note(p record.PartitionID, on record.BranchID, r record.Record) {
-	switch b := w[p][on]; {
+func (w *written) note(p record.PartitionID, on record.BranchID, r record.Record) {
+	var b *writtenBranch
+	if i := slices.IndexFunc(w.branches[p], func(b *writtenBranch) bool { return b.ID == on }); i >= 0 {
+		b = w.branches[p][i]
+	}
+	switch {
 	case r.Kind() == record.KindBranch:
-		if w[p] == nil {
-			w[p] = map[record.BranchID]*writtenBranch{}
+		if w.branches == nil {
+			w.branches = map[record.PartitionID][]*writtenBranch{}
 		}
-		w[p][r.Branch(0).ID] = &writtenBranch{Branch: r.Branch(0), parent: b}
-	case r.Kind() == record.KindChanges && len(r.Body()) > 0 && b != nil:
+		w.branches[p] = append(w.branches[p], &writtenBranch{Branch: r.Branch(0), parent: b})
+	case r.Kind() == record.KindChanges && len(r.Body()) > 0 && b != nil && !w.over:
 		b.records = append(b.records, slices.Clone(r))
 	}
 }
 
 // after is a check.Options.Hint. It gives the line of the newest branch, without the ends that failovers abandoned.
-func (w written) after(partition int, seq int64) iter.Seq[[]check.Change] {
+func (w *written) after(partition int, seq int64) iter.Seq[[]check.Change] {
 	p := record.PartitionID(partition)
 	return func(yield func([]check.Change) bool) {
 		var walk func(b *writtenBranch, through record.Seq) (more bool)
@@ -47,8 +54,8 @@ func (w written) after(partition int, seq int64) iter.Seq[[]check.Change] {
 				return record.Seq(seq) < r.Seq() && r.Seq() <= through && !yield(changesOf(p, b.Branch, r))
 			})
 		}
-		if len(w[p]) > 0 {
-			walk(w[p][slices.Max(slices.Collect(maps.Keys(w[p])))], math.MaxUint64)
+		if all := w.branches[p]; len(all) > 0 {
+			walk(slices.MaxFunc(all, func(a, b *writtenBranch) int { return cmp.Compare(a.ID, b.ID) }), math.MaxUint64)
 		}
 	}
 }
