@@ -11,3 +11,9 @@
 **Tests.** Four cases of `TestGatewayRules`, from "a message is held at a new address" on. The rule must fail in three.
 
 **Cost.** None.
+
+## It still began too soon
+
+`messages` seed 10 at a3ba3991 broke the rule again. The node took its address at 12.83 s, but had its vote and its partition back only at 13.06 s. The manual counts the hold from then, and so does the node.
+
+The simulator now records the map that recovers a partition, in place of the new address. So a move with no recovery, after which nothing is held, is no longer an excuse. That seed passes with this change alone, and fails with neither record.

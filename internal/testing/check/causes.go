@@ -106,7 +106,7 @@ func (k *checker) mayHaveBeenOut(q *inquest, partition int) bool {
 // holdTime is how long a node that has restarted may hold messages, and what is behind them, while it takes other writes.
 const holdTime = int64(800 * time.Millisecond)
 
-// heldMessages reports that a node's wait for its address, and then that hold, took as much of a call's time as an outage must.
+// heldMessages reports that the wait for a recovery, and then that hold, took as much of a call's time as an outage must.
 func (k *checker) heldMessages(q *inquest) bool {
 	return slices.ContainsFunc(k.gateways.returns, func(r *call) bool { return r.sent <= q.got && q.got-q.timeout/4 <= r.got+holdTime })
 }

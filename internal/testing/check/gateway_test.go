@@ -108,9 +108,9 @@ func TestGatewayRules(t *testing.T) {
 			e.Kind, e.Note = check.KindPublish, "news"
 		})}, check.RuleCause},
 
-		"a message is held at a new address": {[]check.Event{nodeDown, returnAt(7200), messageAt(7000), bystanderAt7}, ""},
+		"a message is held after a recovery": {[]check.Event{nodeDown, returnAt(7200), messageAt(7000), bystanderAt7}, ""},
 		"it is held for too long":            {[]check.Event{nodeDown, returnAt(6900), messageAt(7000), bystanderAt7}, check.RuleCause},
-		"the address is taken only later":    {[]check.Event{nodeDown, returnAt(8100), messageAt(7000), bystanderAt7}, check.RuleCause},
+		"the recovery comes only later":      {[]check.Event{nodeDown, returnAt(8100), messageAt(7000), bystanderAt7}, check.RuleCause},
 		"a plain write is held there":        {[]check.Event{nodeDown, returnAt(7200), relayed("x", 7000, 1000, "INCR n", unknown), bystanderAt7}, check.RuleCause},
 
 		"a full disk refuses part of a flush":   {[]check.Event{fullDisk, relayed("x", 100, 500, "FLUSHALL", inPart)}, ""},

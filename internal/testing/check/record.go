@@ -28,7 +28,7 @@ const (
 	// KindFault says that Nodes were not running, or not connected, from Sent
 	// to Got. A Got of zero means that the fault never ended.
 	KindFault Kind = "fault"
-	// KindReturn says that a node which was started at a new address took it at Got. It had refused its peers until then.
+	// KindReturn says that a partition whose copies had all restarted was given an active at Got.
 	KindReturn Kind = "return"
 	// KindGateway says that Node is a gateway, which holds a command for Timeout at most.
 	KindGateway Kind = "gateway"

@@ -58,9 +58,6 @@ func (c *cluster) heard(s *server, l logLine) {
 	case "trimmed a copy", "no other copy has older history":
 		c.noteTrim(s, l)
 		return
-	case "this node has a new address":
-		now := c.record.Now()
-		c.record.Add(check.Event{Kind: check.KindReturn, Sent: now, Got: now})
 	case "a file is damaged":
 		// A clone has what its original had, and a crash may tear the last write to the Raft file.
 		if c.mix != nil && slices.Contains(c.servers, s) && !s.everDamaged && !c.dataLost && l.value("file").String() != "raft" {
@@ -87,7 +84,7 @@ func (c *cluster) heard(s *server, l logLine) {
 	case "voting again":
 		p := s.Process()
 		c.world.After(300*time.Millisecond, func() { s.votes = s.votes || p.Alive() })
-	case "loaded", "refilled a copy", "took a snapshot", "removed a copy":
+	case "loaded", "refilled a copy", "took a snapshot", "removed a copy", "this node has a new address":
 	default:
 		return
 	}
@@ -126,6 +123,9 @@ func (c *cluster) observe(s *server, m *partmap.Map, d *consensus.Delta) {
 	for p, e := range m.Entries {
 		if e.Index == m.Index {
 			c.watchEpoch(p, e)
+			if now := c.record.Now(); e.Cause == partmap.Recovery {
+				c.record.Add(check.Event{Kind: check.KindReturn, Sent: now, Got: now})
+			}
 			if e.Cause == partmap.ForcedRecovery && c.treasure != nil {
 				c.judgeForced(m, p)
 			}
