@@ -18,8 +18,6 @@ About one simulated seed in 300 fails, and any change of timing deals the seeds 
 
 - `P8 answered` at a starvation (`sweeps` 5133 at 497f8a57): a transaction that has waited for lent keys has too little time left for the pulse's 1.2 s, and gets `UNKNOWN`. A gateway could take it back first, or not count that wait.
 - `P8 answered` [at level 4 with very slow saves](rivals-and-faults.md#what-is-left) (`transactions` 40075 at d1668f9f).
-- `P8 cause` (`messages` 10 at a3ba3991): a script that publishes got `UNKNOWN` just after a recovery, with one copy. Not traced.
-- `TestLargeCrossingsOfOneHomeOverlap` fails under 7 of 30 other world seeds, since a home's window starts with one large transaction. [A wider one](patches/wider-first-window-for-crossings.patch) seemed to break `TestOpenLoansDoNotCountOnTheSameRoom`.
 - The checker's [search](scouts.md) is still exponential at worst.
 - `baton-faults run --seed 1` gave `UNAVAILABLE` to three `MGET`s once, on shared cores. `--sweeps --mixed v0.4.0` can fail on that release's own bugs.
 

@@ -25,3 +25,17 @@
 **Test.** `TestLargeCrossingsOfOneHomeOverlap`.
 
 **Cost.** More bytes can be under way for one home.
+
+## A burst changed its home half-way
+
+**Found by** the same test, which failed under 6 of 30 other seeds of its world.
+
+**Cause.** A bare write's home is its first slot while that is cold, and the lowest once it is hot, which took 64 commands. By then the first home had 30 under way. The second began with a window of one, and the two homes were rivals for one key, so some took a second.
+
+**A wrong guess** was that the first window is too narrow. [A wider one](../patches/wider-first-window-for-crossings.patch) still failed under 6 of 40 seeds, since it made more rivals. It also broke `TestOpenLoansDoNotCountOnTheSameRoom` under every seed.
+
+**Fix.** A slot is hot after 8. The test then passed under all of 160 seeds, and under all of 40 with no change of home at all.
+
+**Tests.** `TestABurstOnColdSlotsSoonHasItsLastHome` and `TestRandomKeysDoNotCrowdTheFirstPartitions`.
+
+**Cost.** With random keys in only 1,024 slots, the lower half of those has 55% of the homes, where it had 50%. With 4,096 or more nothing changes.

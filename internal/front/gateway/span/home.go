@@ -17,7 +17,8 @@ const (
 	// ClaimedHeat is added to that of a slot which has asked to be the home.
 	ClaimedHeat = coolAfter
 	// leastHot is the heat below which no slot is contended. The lowest of those would only crowd the first partitions.
-	leastHot = 64
+	// A burst changes its home when it gets this hot, and the two homes are rivals. So that must come before many have begun.
+	leastHot = 8
 )
 
 // Heat tells which slots a worker's crossings have lately named most.
