@@ -52,3 +52,12 @@ After that fix, 615 more seeds had 867 faults and 380,000 calls in their calms, 
 
 **One seed in those 615 still fails:** `transactions` 40075, on d1668f9f with a lead of a minute. It is at level 4, and has large values. Its saves take 0.1 to 0.4 s, so the line for the rushed keys is about a second long with no fault.
 Two short splits then cost more than the rest of the timeout. Two of its refused transactions fall outside the excuse, and a `DEL` that ran in parts, late behind a refused `MGET`, got `UNKNOWN`. No answer was wrong, and no stuck loan was seen. Why its saves are so slow was not traced.
+
+## Two things that the excuse left out
+
+`sweeps` 3001054 at c7126c81 had a power cut of all nodes, and six transactions ran out of time. One was not excused, for a lull of 0.55 s.
+
+- The lull was counted from when the processes started. But the manual says that such an outage also costs an election and a recovery, which took 0.13 s of it. The recovery now ends a lull, and must itself come within one.
+- Its rivals were sought only on the keys that it named, and not on those that it watched, which it borrows too. To mend that alone left a lull of 0.52 s.
+
+Each has a case that passes and one that must fail in `TestOnlyAFaultAndRivalsTogetherExcuseARefusalInACalm`.

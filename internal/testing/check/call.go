@@ -28,6 +28,8 @@ type notes struct {
 	FollowsDoubt bool // so its gateway may have started it late
 	// FollowsSilence says that one of its partitions has served its connection nothing for a timeout.
 	FollowsSilence bool
+	// Watched has the keys that a crossing watches.
+	Watched []string
 }
 
 // role says what a call on a partition's shelf is there for.

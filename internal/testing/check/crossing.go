@@ -58,6 +58,9 @@ func (k *checker) split(c *call) []*call {
 	}
 	if c.args()[0] != "WATCH" {
 		c.Crosses = true
+		for _, w := range watched {
+			c.Watched = append(c.Watched, w.key)
+		}
 		k.report.Crossings++
 		k.crossings.all[c.Serial] = &crossing{}
 	}

@@ -68,6 +68,11 @@ func (k *checker) ranOutOfTurns(c *call, crossings []*call) bool {
 			}
 		}
 	}
+	for _, r := range k.gateways.returns { // a restart of all of a partition's copies also costs a recovery
+		if from <= r.got && r.got <= to {
+			causes = append(causes, span{r.got, r.got})
+		}
+	}
 	faults := len(causes)
 	for _, rival := range k.rivalsServed(c, from, crossings) {
 		causes = append(causes, span{rival.Got, rival.Got})
@@ -115,6 +120,11 @@ func (k *checker) rivalsServed(c *call, from int64, crossings []*call) (rivals [
 
 // addKeys adds those of a transaction, each with whether it writes that key or may be bundled with a write.
 func (k *checker) addKeys(keys map[string]bool, c *call) {
+	for _, key := range c.Watched {
+		if _, named := keys[key]; !named {
+			keys[key] = false // it borrows this like a key that it reads
+		}
+	}
 	parts := []*call{c}
 	if spansSlots(c) {
 		parts = k.takeApart(c)

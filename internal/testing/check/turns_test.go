@@ -20,6 +20,11 @@ func TestOnlyAFaultAndRivalsTogetherExcuseARefusalInACalm(t *testing.T) {
 	refused, outage, early := across(1, 3000, 950, "SET a <1/0>, GET b", unavailable), fault(3300, 3800), rival(2, 3200, both)
 	atLevel5 := with(alone(9, 100, 10, "MGET a b", []any{nil, nil}), func(e *check.Event) { e.Atomic = true })
 	older := across(2, 2900, 300, both, []any{nil, nil})
+	recovery := func(ms int64) check.Event {
+		return check.Event{Kind: check.KindReturn, Source: "x", Sent: ms * 1e6, Got: ms * 1e6}
+	}
+	watch := func(conn int, ms int64, keys string) check.Event { return alone(conn, ms, 10, "WATCH "+keys, "OK") }
+	writer, onlyC := across(2, 3150, 50, "DEL a, GET b", []any{int64(0), nil}), across(1, 3000, 950, "SET c <1/0>", unavailable)
 	for name, c := range map[string]struct {
 		events []check.Event
 		passes bool
@@ -42,6 +47,11 @@ func TestOnlyAFaultAndRivalsTogetherExcuseARefusalInACalm(t *testing.T) {
 		"the rival is older":        {[]check.Event{atLevel5, outage, older, refused}, true},
 		"the rival is younger":      {[]check.Event{atLevel5, outage, early, refused}, false},
 		"younger ones fill a lull":  {[]check.Event{atLevel5, fault(3300, 3400), older, rival(3, 3700, both), refused}, false},
+
+		"the rival writes a key that it watches": {[]check.Event{outage, writer, watch(1, 2900, "a"), onlyC}, true},
+		"a recovery ends the outage":             {[]check.Event{fault(3300, 3400), recovery(3600), early, refused}, true},
+		"the recovery takes too long":            {[]check.Event{fault(3300, 3400), recovery(3920), early, refused}, false},
+		"the rival only reads that key":          {[]check.Event{outage, writer, watch(1, 2900, "b"), onlyC}, false},
 		"a later call of its backlog is refused": {[]check.Event{
 			outage, early, refused, alone(1, 3900, 200, "GET a", nil), alone(1, 4000, 960, "GET a", unavailable),
 		}, false},
