@@ -1,7 +1,11 @@
 package e2e_test
 
 import (
+	"io"
+	"net"
 	"strconv"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -54,5 +58,62 @@ func crashBesideAnOutage(t *testing.T, twice bool) {
 	})
 	if refused := redis.HasErrorPrefix(got.Err(), "UNAVAILABLE"); refused && left != 2 || !refused && (got.Val() != "first" || left != 1) {
 		t.Errorf("got %s, and %d are left", got, left)
+	}
+}
+
+// crashUnderAnElement calls crash while a popped element is on its way out, and too long for the kernel's buffers.
+func crashUnderAnElement(t *testing.T, crash func(g *testcluster.Gateway, pid int, conn *net.TCPConn)) {
+	c, ctx := testcluster.New(t, testcluster.Options{Nodes: 1, Partitions: 1}), t.Context()
+	g := succeeds(c.StartGateway(ctx, testcluster.HandoverFlag, "--supervise", "--timeout=10s"))(t)
+	value, pid := strings.Repeat("v", 12<<20), servingPid(t, g)
+	app := steadfast(t, redis.Options{Addr: g.Addr})
+	noError(t, app.RPush(ctx, "jobs", value).Err())
+	conn := succeeds(net.Dial("tcp", g.Addr))(t).(*net.TCPConn)
+	defer conn.Close()
+	succeeds(conn.Write([]byte("LPOP jobs\r\n")))(t)
+	noError(t, conn.SetReadDeadline(time.Now().Add(time.Minute)))
+	succeeds(conn.Read(make([]byte, 1)))(t)
+	crash(g, pid, conn)
+	if got, err := io.ReadAll(conn); string(got) != strconv.Itoa(len(value))+"\r\n"+value+"\r\n" {
+		t.Errorf("got %d bytes, and %v", len(got), err)
+	}
+}
+
+// As `nc -N` does.
+func TestAPopOutlivesACrashAfterItsClientHasShutItsSide(t *testing.T) {
+	crashUnderAnElement(t, func(g *testcluster.Gateway, pid int, conn *net.TCPConn) {
+		noError(t, conn.CloseWrite())
+		crashAtOnce(t, g, pid)
+	})
+}
+
+func TestAPopOutlivesACrashInAStop(t *testing.T) {
+	var wait func() error
+	crashUnderAnElement(t, func(g *testcluster.Gateway, pid int, _ *net.TCPConn) {
+		supervisor := g.Pid()
+		wait = g.ExpectExit(t.Context())
+		noError(t, syscall.Kill(supervisor, syscall.SIGTERM))
+		awaitLog(t, g, "stopping", 1)
+		noError(t, syscall.Kill(pid, syscall.SIGKILL))
+	})
+	noError(t, wait())
+}
+
+// The kernel has taken the element, so its trail is broken. To close such a socket with input unread would reset it.
+func TestAPopThatHasLeftOutlivesACrashThatClosesItsConnection(t *testing.T) {
+	c, ctx := testcluster.New(t, testcluster.Options{Nodes: 1, Partitions: 1}), t.Context()
+	g := succeeds(c.StartGateway(ctx, testcluster.HandoverFlag, "--supervise"))(t)
+	value, pid := strings.Repeat("v", 256<<10), servingPid(t, g)
+	app := steadfast(t, redis.Options{Addr: g.Addr})
+	noError(t, app.RPush(ctx, "jobs", value).Err())
+	conn := succeeds(net.Dial("tcp", g.Addr))(t)
+	defer conn.Close()
+	succeeds(conn.Write([]byte("LPOP jobs\r\nWATCH jobs\r\nCLIENT SETNAME broken\r\n")))(t)
+	soon(t, "the last command", func() bool { return strings.Contains(app.ClientList(ctx).Val(), "name=broken") })
+	crashAtOnce(t, g, pid)
+	succeeds(conn.Write([]byte("PING\r\n")))(t)
+	noError(t, conn.SetReadDeadline(time.Now().Add(time.Minute)))
+	if got, err := io.ReadAll(conn); !strings.Contains(string(got), value) {
+		t.Errorf("got %d bytes, and %v", len(got), err)
 	}
 }

@@ -36,3 +36,15 @@ With 512 idle connections a kill takes 70 to 90 ms. Growing the table of descrip
 
 So it hides the kill, and costs nothing that shows without pipelines, but 19% with them. The aim was a tenth, so it is off by default, but for [connections that pop](bugs/a-gateways-crash-lost-popped-elements.md).
 A likely cause is that a busy connection goes round all of its rings, at the cost of page faults and cache misses. The rings now start at 16 and 4 KiB, and double as needed. That has not been measured.
+
+## Trails across releases
+
+The gateway after a crash could not read the trails of another release, so a crash between installing a program and reloading lost elements.
+
+| Design | Outcome |
+|---|---|
+| The supervisor restarts the program that crashed | It does not cover a handover, in which the gateway that is left is of the other release. Not built. |
+| A reader for each older layout | It does not cover a successor that crashes, and leaves its connections to the older gateway. Not built. |
+| One fixed layout | Built. `trail/testdata/version4.json` is a sample with every kind of record, which each release must read, and write byte for byte. |
+
+The sample covers the bytes, not what a gateway does with them. A release must also keep the replies that are made again and not logged: `OK` and `QUEUED` in a transaction, and `conn.ErrTooLong`. No test crosses two such releases yet, since there is only one.

@@ -8,8 +8,6 @@ Delete each line when it is done.
 
 ## Losses and wrong answers, which come before more speed work
 
-- A supervised gateway's crash loses an element if its connection is closing, cut off or past 32 MiB (`advanceTrail` and `refuseRest` break the trail). It was found by reading, and has no case. The same goes if the next gateway is of another release, which a reader of old trails could mend.
-- A second reader calls two of "What no server can prevent", both about gateways, [choices](bugs/tests-that-were-eased.md). Mend them, or list them elsewhere.
 - The order of messages that broke once with rarer ticks was not found again in 2,250 seeds.
 
 ## Failures that can turn CI red

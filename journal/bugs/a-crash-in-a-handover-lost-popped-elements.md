@@ -26,6 +26,6 @@
 
 **Cost.** Two round trips to the supervisor for each kept connection in a handover, and one after a crash, 64 at a time.
 
-**What is left.** A gateway that has retired drains its last connections if its successor crashes, which loses nothing. A crash loses the trails of one release if the only gateway left is of another, and a supervisor of an earlier release takes no claims. Restart that once, after the upgrade.
+**What is left.** A gateway that has retired drains its last connections if its successor crashes, which loses nothing. Trails [have a fixed layout](../gateway-crashes.md#trails-across-releases) only from v0.5.0, and a supervisor of an earlier release takes no claims. Restart that once, after the upgrade.
 
 **Tests.** Those in `e2e/gateway_crash_handover_linux_test.go`, `TestAPopOutlivesTheCrashOfAGatewayThatAwaitsItsOutcome`, `TestOnlyOneClaimOfAConnectionSucceeds` and `TestATrailThatIsInheritedLeavesTheSameRemains`.

@@ -19,4 +19,4 @@ To make every transaction wait instead would cost a pipeline of them a round tri
 
 On real processes, 16 clients sent such pipelines through 27 kills. They lost elements 104 times before, and never after.
 
-**What is left,** by reading. A trail still breaks when its connection begins to close, as after a protocol error, and when the rest of its pipeline is refused. It could be marked instead, as for a write in doubt, but the refusals would have to be logged. And a script that is flushed just as the gateway crashes makes the next one reject a command that had been queued.
+**What is left,** by reading. [Trails that broke at a close or a refusal](trails-broke-under-an-element.md) have been mended since. A script that is flushed just as the gateway crashes makes the next one reject a command that had been queued.

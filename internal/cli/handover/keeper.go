@@ -75,11 +75,11 @@ func NewKeeper(conn *net.UnixConn, connections int, ports *Ports) (*Keeper, erro
 			k.Left.hold(m.Port, socket)
 		}
 	}
-	file, err := system.SharedMemory(trail.Size(connections))
+	file, err := system.SharedMemory()
 	if err != nil {
 		return nil, err
 	}
-	if k.Memory, _, err = openTrails(file); err != nil {
+	if k.Memory, err = trail.Create(sharedFile(file), connections); err != nil {
 		file.Close()
 		return nil, err
 	}
@@ -136,18 +136,18 @@ func (k *Keeper) KeepBriefing(b *moving.Briefing) {
 	}
 }
 
-func openTrails(file system.Descriptor) (_ *trail.Memory, unmap func(), _ error) {
-	var stat unix.Stat_t
-	if err := unix.Fstat(int(file), &stat); err != nil {
-		return nil, nil, err
-	}
-	b, err := unix.Mmap(int(file), 0, int(stat.Size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	if err != nil {
-		return nil, nil, err
-	}
-	m, err := trail.Open(b, system.ReleaseShared)
-	return m, func() { _ = unix.Munmap(b) }, err
+// sharedFile implements trail.File.
+type sharedFile system.Descriptor
+
+func (f sharedFile) Grow(bytes uint64) error { return unix.Ftruncate(int(f), int64(bytes)) }
+
+func (f sharedFile) Map(offset uint64, bytes int) ([]byte, error) {
+	return unix.Mmap(int(f), int64(offset), bytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }
+
+func (sharedFile) Release(b []byte) { system.ReleaseShared(b) }
+
+func (sharedFile) Unmap(b []byte) { _ = unix.Munmap(b) } // it fails only for what is not mapped
 
 // KeepPorts returns once they will stay open through a crash. It accepts nil.
 func (k *Keeper) KeepPorts(ports *Ports) error {
@@ -210,9 +210,9 @@ func (k *Keeper) Keep(s host.Socket) *trail.Trail {
 	return t
 }
 
-// newTrail returns nil if there is no room, or if the connection has been shut.
+// newTrail returns nil if there is no room, or if the connection has ended.
 func (k *Keeper) newTrail(socket system.Descriptor) *trail.Trail {
-	read, written, err := socket.Progress()
+	read, written, _, err := socket.Progress()
 	if err != nil {
 		return nil
 	}

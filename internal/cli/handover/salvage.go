@@ -95,23 +95,22 @@ func (k *Keeper) read(folder string, store *Ports) (orphans []orphan, scripts []
 	memory := Role(folder + trailsName)
 	defer func() {
 		store.drop(memory)
-		for name := range store.held {
-			k.release(name)
+		for name, held := range store.held {
+			go k.part(name, held.socket)
 		}
-		store.Close()
 	}()
 	if !store.Has(memory) { // another gateway has seen to them all
 		return nil, nil, nil
 	}
-	trails, unmap, err := openTrails(store.held[memory].socket)
+	trails, err := trail.Open(sharedFile(store.held[memory].socket))
 	if err != nil {
 		return nil, nil, err
 	}
-	defer unmap()
+	defer trails.Unmap()
 	for name, held := range store.held {
 		var slot, serial int
 		_, notSlot := fmt.Sscanf(string(name), folder+connectionName, &slot, &serial)
-		read, written, gone := held.socket.Progress()
+		read, written, _, gone := held.socket.Progress()
 		if notSlot != nil || gone != nil {
 			continue
 		}
@@ -146,15 +145,29 @@ func (k *Keeper) join(g *gateway.Gateway, orphans []orphan) (adopted int) {
 	return int(count.Load())
 }
 
-// joinIfSettled leaves out a client that has gone, since nobody would get what its commands pop.
+// joinIfSettled starts nothing for a client that has shut its side, since it may have gone.
 func (k *Keeper) joinIfSettled(g *gateway.Gateway, o orphan) (adopted bool) {
-	_, _, gone := o.socket.Progress()
-	if gone == nil && len(o.moved.Remains.Unanswered) == 0 && k.claim(o.name, o.socket, o.moved) {
+	_, _, shut, gone := o.socket.Progress()
+	o.moved.Remains.Unsettled = o.moved.Remains.Unsettled || shut
+	switch {
+	case gone != nil || len(o.moved.Remains.Unanswered) > 0:
+		go k.part(o.name, o.socket)
+	case k.claim(o.name, o.socket, o.moved):
 		return adopt(g, o.moved, o.socket)
+	default:
+		k.release(o.name)
+		o.socket.Close()
 	}
-	k.release(o.name)
-	o.socket.Close()
 	return false
+}
+
+// part closes a connection that cannot be kept, once its client has what it has been sent, which may be an element. It
+// first claims it, since another gateway may be serving it by now.
+func (k *Keeper) part(name Role, socket system.Descriptor) {
+	defer socket.Close()
+	if granted, _ := k.ask(&message{Claim: &claim{Name: name}}, none); granted {
+		socket.Part(outageTime)
+	}
 }
 
 // quickest returns the first node to answer, even with a refusal, or "" if none does.

@@ -181,6 +181,13 @@ func (s *Store) HasPorts() bool {
 	return s.ports.Has(Plain)
 }
 
+// HasConnections reports whether it holds more than the memory of the trails.
+func (s *Store) HasConnections() bool {
+	s.stores.mu.Lock()
+	defer s.stores.mu.Unlock()
+	return len(s.rest.held) > 1
+}
+
 // DropPorts is for a gateway whose ports are now another's.
 func (s *Store) DropPorts() {
 	s.stores.mu.Lock()

@@ -41,6 +41,7 @@ type ward struct {
 	socket  *net.UnixConn
 	store   *handover.Store
 	exited  chan struct{}
+	heard   chan struct{} // closed once its store has had its last message
 	hangups chan struct{} // has one that is yet to be passed on
 }
 
@@ -59,7 +60,7 @@ func startWard(quit chan<- quitting, stores *handover.Stores, replaced *handover
 	}
 	unix.CloseOnExec(pair[0])
 	unix.CloseOnExec(pair[1])
-	w := &ward{cmd: exec.Command(os.Args[0], append(os.Args[1:], "--"+supervisedFlag)...), exited: make(chan struct{}), hangups: make(chan struct{}, 1)}
+	w := &ward{cmd: exec.Command(os.Args[0], append(os.Args[1:], "--"+supervisedFlag)...), exited: make(chan struct{}), heard: make(chan struct{}), hangups: make(chan struct{}, 1)}
 	theirs := os.NewFile(uintptr(pair[1]), "supervisor")
 	defer theirs.Close()
 	if w.socket, err = unixConn(os.NewFile(uintptr(pair[0]), "gateway")); err != nil {
@@ -79,6 +80,7 @@ func startWard(quit chan<- quitting, stores *handover.Stores, replaced *handover
 	w.store = stores.Open(w.socket, replaced)
 	go func() {
 		w.store.Collect(func() { go func() { quit <- quitting{w, false} }() })
+		close(w.heard)
 		if w.store.Claims() { // its trails must be still before they are offered
 			_ = w.socket.CloseWrite()
 			<-w.exited
@@ -128,7 +130,7 @@ func supervise(ctx context.Context, hangups chan os.Signal, log *slog.Logger) er
 	replacements, ticks := make(chan os.Signal, 1), time.Tick(time.Second)
 	signal.Notify(replacements, syscall.SIGUSR2)
 	s := &supervisor{log: log, stores: handover.NewStores(), quit: make(chan quitting), wards: map[*ward]bool{}, serving: map[*ward]bool{}}
-	defer s.stop()
+	defer s.stop(ctx)
 	err := s.start(nil)
 	for err == nil && ctx.Err() == nil {
 		select {
@@ -161,12 +163,43 @@ func (s *supervisor) start(replaced *handover.Store) error {
 	return err
 }
 
-func (s *supervisor) stop() {
+// stop ends the wards. If one crashes in a stop that was asked for, another is started just to drain its connections.
+func (s *supervisor) stop(ctx context.Context) {
+	for tries := 1; s.stopWards() && ctx.Err() != nil && tries < mostShortLives; tries++ {
+		s.log.Error("the gateway has crashed while stopping, so another is started to answer its clients")
+		if err := s.start(nil); err != nil {
+			s.log.Error("cannot start it", "error", err)
+			return
+		}
+		for w := range s.wards {
+			w.awaitClaims()
+		}
+	}
+}
+
+// stopWards reports whether one has crashed, and left connections.
+func (s *supervisor) stopWards() (left bool) {
 	for w := range s.wards {
 		w.store.Stop()
 	}
 	for w := range s.wards {
 		<-w.exited
+		<-w.heard
+		w.store.DropPorts()
+		w.store.Leave(false)
+		left = left || !w.cmd.ProcessState.Success() && w.store.HasConnections()
+	}
+	return left
+}
+
+// awaitClaims returns once the gateway has what others have left, or will never take it.
+func (w *ward) awaitClaims() {
+	for !w.store.Claims() && time.Since(w.began) < longestDeaf {
+		select {
+		case <-w.exited:
+			return
+		case <-time.After(time.Millisecond):
+		}
 	}
 }
 

@@ -10,7 +10,8 @@ import (
 const (
 	// StuckTime is how long a client may read nothing, once no more of its input can be kept.
 	StuckTime = time.Second
-	// ErrTooLong is the reply to each command that is cut off.
+	// ErrTooLong is the reply to each command that is cut off. It must not change, since a gateway of another release
+	// may have to go on from the middle of one (trail/ends.go).
 	ErrTooLong = command.Unavailable + " The pipeline is too long, so the command changed nothing"
 	// refusalBytes is as far as those replies fill the output.
 	refusalBytes = 32 << 10

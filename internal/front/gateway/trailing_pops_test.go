@@ -192,15 +192,7 @@ func TestASubscribersPopOutlivesACrash(t *testing.T) {
 			if left := k.Remains(0, k.read, k.written); left == nil || len(left.RestOfPush) > 0 != (size > 1) {
 				t.Fatalf("a crash would leave %.200v", left)
 			}
-			w.front.Process().Pause()
-			for c.SetTimeout(50 * ms); ; { // what the kernel has taken still arrives
-				block := make([]byte, 64<<10)
-				n, err := c.Read(block)
-				if c.in = append(c.in, block[:n]...); err != nil {
-					break
-				}
-			}
-			c.crash()
+			c.crashUnread()
 			w.HealAll()
 			c.expect(">"+message("news", text)[1:], "-UNAVAILABLE…", `$"job"`).expectEnd()
 		})

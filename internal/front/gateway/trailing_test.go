@@ -9,6 +9,7 @@ import (
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/front/gateway/moving"
 	"example.com/baton/internal/front/trail"
+	"example.com/baton/internal/front/trail/trailtest"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/testing/simhost"
 )
@@ -22,7 +23,7 @@ type keeper struct {
 }
 
 func newKeeper() *keeper {
-	return &keeper{Memory: must(trail.Open(make([]byte, trail.Size(2)), func([]byte) {}))}
+	return &keeper{Memory: must(trail.Create(trailtest.File{}, 2))}
 }
 
 func (k *keeper) Keep(s host.Socket) *trail.Trail {

@@ -50,6 +50,8 @@ type Parser struct {
 	// They are offsets, because the caller may move the bytes.
 	checked, missing int
 	needs            int
+	// What Skip has yet to pass: whole arguments, and the rest of one.
+	skipArgs, skipBytes int
 }
 
 // Parse returns the first request in buf and its length. The arguments are valid until

@@ -3,17 +3,10 @@ package trail
 // forgotten is the kind of record that Forget logs.
 const forgotten = 4 << 29
 
-// Inherit makes a new trail whole with what another has left, if that fits. Nobody else may have used the connection
+// Inherit makes a new trail whole with what another has left. Nobody else may have used the connection
 // since, and no write may be unanswered. It must not advance until all of that has been repeated.
 func (t *Trail) Inherit(r *Remains) {
-	bytes := len(r.Input) + len(r.RestOfPush)
-	for _, reply := range r.Replies {
-		bytes += headBytes + len(reply)
-	}
-	for _, m := range r.Mailed {
-		bytes += headBytes + len(m.Answer)
-	}
-	t.MaySpill = bytes > maxRingBytes/2 // each reply is logged again when it is repeated
+	t.inherited = true
 	t.Begin(r.State, Prelude{Input: r.Input, ReplyBytes: int(r.Written)}, nil)
 	t.Waits(r.WaitsSinceMs)
 	t.Unsettled(r.Unsettled)
@@ -29,6 +22,12 @@ func (t *Trail) Inherit(r *Remains) {
 	}
 	for command, sinceMs := range r.BlockedMs {
 		t.Blocked(first+command, sinceMs)
+	}
+	if r.Refuses {
+		t.Refuse(len(r.Input) - int(r.RefusesAt))
+	}
+	if r.Ends {
+		t.EndInput(0)
 	}
 }
 

@@ -6,17 +6,21 @@ import (
 	"testing"
 
 	"example.com/baton/internal/front/trail"
+	"example.com/baton/internal/front/trail/trailtest"
 )
 
 func TestATrailThatIsInheritedLeavesTheSameRemains(t *testing.T) {
 	const read, written = 100, 7
-	memory, _ := trail.Open(make([]byte, trail.Size(2)), func([]byte) {})
-	for _, size := range []int{10, 600 << 10} {
+	memory, _ := trail.Create(trailtest.File{}, 4)
+	for _, size := range []int{10, 11, 600 << 10} {
 		left := &trail.Remains{
 			State: []byte("state"), Input: []byte("LPOP a\r\nGET b\r\nBLPOP c 0\r\n"), Written: 9, WaitsSinceMs: 5,
 			Replies:   map[uint64][]byte{0: bytes.Repeat([]byte("x"), size), 8: []byte("_\r\n")},
 			BlockedMs: map[uint64]int64{15: 4}, Unanswered: map[uint64]trail.Number{},
 			Mailed: map[uint64]trail.Mailed{3: {Partition: 2, Answer: []byte("receipt")}}, Unsettled: true, RestOfPush: []byte("x\r\n"),
+		}
+		if size != 10 {
+			left.Refuses, left.RefusesAt, left.Ends = true, 15, size == 11
 		}
 		heir := memory.NewTrail(nil, read, written)
 		heir.Inherit(left)

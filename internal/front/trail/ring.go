@@ -8,21 +8,17 @@ import (
 const (
 	// A ring starts small, since a busy connection goes round all of it, at the cost of page faults and cache misses.
 	firstLogBytes, firstInputBytes = 4 << 10, 16 << 10
-	// maxRingBytes bounds a ring in its connection's own slot, and maxSpillBytes one that has moved to a spill.
-	maxRingBytes, maxSpillBytes = 256 << 10, 32 << 20
+	// maxRingBytes bounds a ring in its connection's own slot. A larger one is a spill, which is mapped by itself.
+	maxRingBytes = 256 << 10
 )
 
-// An area or a spill has separate room for a ring of each size, so that one can be copied to a larger while it still
-// counts. Spills are shared out as they are needed, since one for each connection would not fit some address spaces.
-type (
-	area  [2 * maxRingBytes]byte
-	spill [2 * maxSpillBytes]byte
-)
+// An area has separate room for a ring of each size, so that one can be copied to a larger while it still counts.
+type area [2 * maxRingBytes]byte
 
 // ring says where each place of the input or the log is kept. Its size is a power of two.
 type ring struct {
 	base, size uint64
-	spill      uint64 // 1 more than an index, or 0 if it is in its area
+	spill      uint64 // its offset in the file, or 0 if it is in its area
 }
 
 // tape is a ring with its memory.
@@ -31,11 +27,13 @@ type tape struct {
 	bytes []byte
 }
 
-func (m *Memory) tape(own *area, r ring) tape {
+func (a *area) tape(r ring) tape { return tape{r.base, a[r.size : 2*r.size]} }
+
+func (t *Trail) tape(own *area, r ring) tape {
 	if r.spill != 0 {
-		return tape{r.base, m.spills[r.spill-1][r.size : 2*r.size]}
+		return tape{r.base, t.spills[r.spill]}
 	}
-	return tape{r.base, own[r.size : 2*r.size]}
+	return own.tape(r)
 }
 
 // from returns the memory from a place to where it wraps.
@@ -60,18 +58,20 @@ func (t tape) get(from, to uint64) []byte { return slices.Concat(t.parts(from, t
 func (t *Trail) resize(own *area, r ring, from, to, bytes uint64) (_ ring, ok bool) {
 	next := ring{base: from, size: 1 << bits.Len64(bytes-1)}
 	if next.size > maxRingBytes {
-		if !t.MaySpill || next.size > maxSpillBytes {
+		if !t.MaySpill && !t.inherited {
 			return r, false
 		}
-		if next.spill = r.spill; next.spill == 0 {
-			next.spill = t.memory.takeSpill()
-		}
-		if next.spill == 0 {
+		offset, spill, err := t.memory.newSpill(next.size)
+		if err != nil {
 			return r, false
 		}
+		if t.spills == nil {
+			t.spills = map[uint64][]byte{}
+		}
+		next.spill, t.spills[offset] = offset, spill
 	}
-	first, second := t.memory.tape(own, r).parts(from, to)
-	bytesOfNext := t.memory.tape(own, next).bytes
+	first, second := t.tape(own, r).parts(from, to)
+	bytesOfNext := t.tape(own, next).bytes
 	copy(bytesOfNext[copy(bytesOfNext, first):], second)
 	return next, true
 }

@@ -7,10 +7,11 @@ import (
 	"testing"
 
 	"example.com/baton/internal/front/trail"
+	"example.com/baton/internal/front/trail/trailtest"
 )
 
 func TestTheScriptsThatAreLeftAreThoseLastCached(t *testing.T) {
-	memory, _ := trail.Open(make([]byte, trail.Size(1)), nil)
+	memory, _ := trail.Create(trailtest.File{}, 1)
 	random := rand.New(rand.NewPCG(1, 0))
 	var cached []trail.Script
 	for i := range 600 { // which fills a shelf three times

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.com/baton/internal/front/trail"
+	"example.com/baton/internal/front/trail/trailtest"
 	"example.com/baton/internal/platform/host"
 )
 
@@ -36,11 +37,21 @@ func (k *kernel) Write(p []byte) (int, error) {
 	return n, nil
 }
 
+type countingFile struct {
+	trailtest.File
+	released *int
+}
+
+func (f countingFile) Release(b []byte) {
+	*f.released++
+	f.File.Release(b)
+}
+
 func TestWhatRemainsIsAllThatHasHappenedSinceTheMark(t *testing.T) {
 	wrapped, broken, released := 0, 0, 0
 	for seed := range uint64(10) {
-		random, shared := rand.New(rand.NewPCG(seed, 0)), make([]byte, trail.Size(1))
-		memory, _ := trail.Open(shared, func(pages []byte) { clear(pages[:8<<20]); released++ })
+		random := rand.New(rand.NewPCG(seed, 0))
+		memory, _ := trail.Create(countingFile{trailtest.File{}, &released}, 1)
 		k := &kernel{random: random}
 		c := memory.NewTrail(k, 0, 0)
 		origin := c.Mark(0)
@@ -107,9 +118,10 @@ func since[T any](all map[uint64]T, from trail.Mark) map[uint64]T {
 }
 
 func TestMemoryOfAnotherVersionIsRefused(t *testing.T) {
-	shared := make([]byte, trail.Size(1))
-	shared[0] = 99
-	if _, err := trail.Open(shared, nil); err == nil {
+	file := trailtest.File{}
+	_, _ = trail.Create(file, 1)
+	file[0][0] = 99
+	if _, err := trail.Open(file); err == nil {
 		t.Error("it was opened")
 	}
 }

@@ -22,6 +22,10 @@ var _ = area([]bug{
 		edits: []edit{{"front/gateway/client/trailing_pops.go", "\t\tc.task.RunBy(due)\n\t\treturn waits\n", ""}},
 	},
 	{
+		name: "trail-forgets-its-refusals", test: "front/gateway.TestAPopOutlivesACrashWhileItsPipelineIsRefused", odds: unseen,
+		edits: []edit{{"front/gateway/client/cutoff.go", "\tc.trailing.skipped++\n", ""}},
+	},
+	{
 		name: "push-counts-as-a-reply", test: "front/gateway.TestASubscribersPopOutlivesACrash", odds: unseen,
 		edits: []edit{{"front/trail/pushes.go", "r.Written -= sent", "r.Written -= 0"}},
 	},

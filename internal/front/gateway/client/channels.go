@@ -53,6 +53,9 @@ func (c *client) givePushes(now host.Instant) (broken bool) {
 		return false
 	}
 	for {
+		if c.pushesAwaitTrail() {
+			return false
+		}
 		t := c.takePushes(now)
 		if t.Answer != nil && t.Answer.HangsUp {
 			c.stopReading()

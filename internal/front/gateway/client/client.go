@@ -252,13 +252,24 @@ func (c *client) startCommands() (drained bool) {
 		if c.isPlain() && c.startPlain() {
 			continue
 		}
-		c.leaveShortWay()
+		if c.leaveShortWay(); c.trailing.ends && c.meetsPredecessorsEnd() {
+			continue
+		}
+		if c.Parser.Skipping() {
+			if ended := c.skipUnfinished(); ended {
+				continue
+			}
+			break
+		}
 		c.parsed = true
 		c.LimitRequests(c.state.Rights)
 		args, size, err := c.Parser.Parse(c.Socket.Input())
 		switch {
 		case err != nil:
 			c.hangUp(err.Error())
+		case size == 0 && c.Cutoff.On():
+			c.skipUnfinished()
+			return true
 		case size == 0:
 			return c.mayReadOn()
 		case c.Outstays(size, c.state.Rights):

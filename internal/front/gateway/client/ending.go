@@ -53,7 +53,7 @@ func (c *client) endInput(err error) {
 		sentAt := min(c.HeardAt, now.Add(-c.Socket.Silence())) // the gateway may have been frozen since
 		// While replies are unread, it is the gateway that waits.
 		waited := now.Sub(max(sentAt, c.answeredAt, c.WroteAt)) >= giveUpTime && c.out.Unsent() == 0
-		c.ended, c.gone = true, waited && !c.pop.inDoubt()
+		c.ended, c.gone = true, waited && !c.pop.inDoubt() && !c.trailing.ends
 	}
 }
 
@@ -70,6 +70,7 @@ func (c *client) hangUp(why string) {
 func (c *client) stopReading() {
 	if !c.Closing() {
 		c.leaveShortWay()
+		c.logEndOfInput()
 		c.Advance(conn.Closing)
 		c.closingSince = c.worker.Now
 		c.leaveLine()

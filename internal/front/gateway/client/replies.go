@@ -65,9 +65,10 @@ func (c *client) hasRoom() bool {
 		return true
 	}
 	if held >= smallBytes && c.worker.Hall.budget.isScarce() {
-		return false
+		return c.hasInheritedRoom()
 	}
-	return c.blocker == nil && !c.busy && !c.spared && !c.awaitsBriefReply() && c.pending < maxPending && held+c.pending*c.replyBytes < maxHeldBytes
+	return c.blocker == nil && !c.busy && !c.spared && !c.awaitsBriefReply() && c.pending < maxPending && held+c.pending*c.replyBytes < maxHeldBytes ||
+		c.hasInheritedRoom()
 }
 
 // Await lists a request whose reply the client is to get.

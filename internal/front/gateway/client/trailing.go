@@ -51,6 +51,10 @@ type trailing struct {
 	// ends says that a predecessor has left a write in doubt, which might land behind any that started here, or has taken the
 	// client's subscriptions with it. So the client only gets the replies that it is owed, and is then closed.
 	ends bool
+	// refusesAt and stopsAt are the places in the input at which a predecessor began to refuse commands, and stopped reading, or 0.
+	refusesAt, stopsAt uint64
+	// skipped counts the commands that the cutoff has refused.
+	skipped uint64
 }
 
 // takeTrail gives the client a broken trail if it has none, and can have one.
@@ -93,6 +97,12 @@ func (c *client) takeUp(r *trail.Remains) {
 		c.trailing.mailed[t.Mark(len(r.Input)).Input+command] = m
 	}
 	c.trailing.ends, c.dismissed = r.Unsettled, c.dismissed || r.Unsettled
+	if r.Refuses {
+		c.trailing.refusesAt = t.Mark(len(r.Input)).Input + r.RefusesAt
+	}
+	if r.Ends {
+		c.trailing.stopsAt = c.trailing.inherited
+	}
 	c.trailing.blockedMs = map[uint64]int64{}
 	for command, sinceMs := range r.BlockedMs {
 		c.trailing.blockedMs[t.Mark(len(r.Input)).Input+command] = sinceMs
@@ -101,7 +111,36 @@ func (c *client) takeUp(r *trail.Remains) {
 
 // repeats reports that the client has yet to get past what a predecessor did for it.
 func (c *client) repeats() bool {
-	return len(c.trailing.replies)+len(c.trailing.mailed) > 0 || c.trailing.trail != nil && c.trailing.trail.Repeats()
+	return c.trailing.replays() || c.trailing.trail != nil && c.trailing.trail.Repeats()
+}
+
+// replays reports that some commands that a predecessor had begun have yet to begin here.
+func (t *trailing) replays() bool { return len(t.replies)+len(t.mailed) > 0 || t.refusesAt != 0 }
+
+// hasInheritedRoom reports that a predecessor had room for the next command. Its reply may be held already, and the client
+// may read nothing until it has sent all.
+func (c *client) hasInheritedRoom() bool { return c.trailing.replays() && c.blocker == nil && !c.busy }
+
+// meetsPredecessorsEnd comes before each command, and does what a predecessor did at that place, if anything.
+func (c *client) meetsPredecessorsEnd() (met bool) {
+	switch t := &c.trailing; t.trail.Mark(c.Socket.Buffered()).Input {
+	case t.refusesAt:
+		t.refusesAt = 0
+		c.beginCutoff()
+	case t.stopsAt:
+		c.stopReading()
+	default:
+		return false
+	}
+	return true
+}
+
+// logEndOfInput comes before the client stops reading.
+func (c *client) logEndOfInput() {
+	if c.trailing.trail != nil {
+		c.logSkipped()
+		c.trailing.trail.EndInput(c.Socket.Buffered())
+	}
 }
 
 // performOnTrail is perform, and sees to the trail if there is one.
@@ -266,7 +305,7 @@ func (c *client) logReply(step moving.Step, reply []byte) {
 
 // logDoubt comes before the reply that leaves the client in doubt is logged.
 func (c *client) logDoubt() {
-	c.trailing.trail.Unsettled(c.move.unsettled || c.state.Subscribed || c.trailing.ends)
+	c.trailing.trail.Unsettled(c.move.unsettled || !c.state.IsOrdinary() || c.trailing.ends)
 }
 
 // logPushes is given where in the output's buffer they begin.
@@ -314,8 +353,9 @@ func (c *client) advanceTrail() {
 	}
 	c.logWait()
 	switch t := c.trailing.trail; {
-	case c.Closing() || c.Cutoff.On():
-		t.Break()
+	case c.Closing():
+	case c.Cutoff.On():
+		c.logSkipped()
 	case t == nil || c.out.Unsent() > 0:
 	case t.Whole() && c.repeats(): // it must keep what it has inherited
 	case c.head != nil:
@@ -339,13 +379,13 @@ func (c *client) quiet() bool { return c.head == nil && c.out.Unsent() == 0 }
 
 // beginTrail makes the broken trail of a quiet client whole, if it can.
 func (c *client) beginTrail(begun trail.Prelude) {
-	if c.settle(); c.state.Subscribed && !c.popsAmidPushes() || c.repeats() || c.state.Portable().Caching != 0 {
+	if c.settle(); c.state.Subscribed && !c.popsAmidPushes() || c.repeats() {
 		return
 	}
 	c.logDoubt()
 	m := c.moved()
-	m.PopWaited = 0             // the state outlasts that pop
-	state, _ := cbor.Marshal(m) // it has only plain fields
+	m.PopWaited, m.Client.Caching = 0, 0 // the state outlasts both
+	state, _ := cbor.Marshal(m)          // it has only plain fields
 	c.trailing.trail.Begin(state, begun, c.Socket.AppendBuffered(nil))
 }
 

@@ -17,6 +17,9 @@ import (
 // A connection gets its trail at its first pop. A pop waits until the trail is whole, and a command that would break the
 // trail waits until the elements before it are written. A pipeline that alternates the two could so outlast its client's
 // patience, and be sent again. So once it has been waiting for a timeout, the pops that would have to wait are refused.
+//
+// Nothing else breaks such a trail. It grows as far as it must, and stays whole while the rest of a pipeline is refused or
+// its connection closes (trail/ends.go).
 
 // maxWaitLogBytes is how much a blocked pop may log, for the tries that rivals have beaten, before its trail begins anew.
 const maxWaitLogBytes = 64 << 10
@@ -40,9 +43,12 @@ func (c *client) awaitTrail(st *step) verdict {
 	switch {
 	case !pops && c.trailing.trail == nil:
 		return starts
-	case c.awaitsMapForMail(), c.mayBreakTrail(st) && c.awaitsElements():
+	case c.awaitsMapForMail(), (c.mayBreakTrail(st) || c.trailIsFull()) && c.awaitsElements():
 		return waits
-	case !pops:
+	case c.trailIsFull():
+		c.trailing.trail.Break()
+	}
+	if !pops {
 		return starts
 	}
 	c.takeTrail()
@@ -74,6 +80,24 @@ func (c *client) mayBreakTrail(st *step) bool {
 		return c.breaksTrail(st) || c.repeats() // see enqueue
 	}
 	return c.breaksTrail(st) || st.spec.Name == "xread" && timeline.Unresolved(st.args) // see logBlocked
+}
+
+// trailIsFull reports that the trail must be broken before it takes more. It never breaks by itself while it may spill.
+func (c *client) trailIsFull() bool {
+	return c.trailing.trail.Full(c.Socket.Buffered()) && !c.repeats()
+}
+
+// pushesAwaitTrail reports whether a subscriber's messages are to stay in its mailbox, until it has had its elements.
+func (c *client) pushesAwaitTrail() bool {
+	if !c.trailIsFull() {
+		return false
+	}
+	if c.guardsElements() || c.pop != nil {
+		c.task.RunBy(c.worker.Now.Add(sparedPoll))
+		return true
+	}
+	c.trailing.trail.Break()
+	return false
 }
 
 // guardsElements reports whether to break the trail could lose an element.

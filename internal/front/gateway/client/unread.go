@@ -41,11 +41,13 @@ func (c *client) owe(r *queue.Request) {
 }
 
 // mustStay reports whether closing the connection could lose an element.
-func (c *client) mustStay() bool { return !c.gone && !c.leaving() && c.pops+c.elementBytes > 0 }
+func (c *client) mustStay() bool {
+	return !c.gone && (!c.leaving() || c.trailing.ends && !c.worker.Hall.draining.Load()) && c.pops+c.elementBytes > 0
+}
 
 // shed is for the client that holds the most, when all together hold too much.
 func (c *client) shed() {
-	if !c.Closed() && c.out.Blocked && c.Socket.Buffered()-len(c.Socket.Input()) > smallBytes {
+	if !c.Closed() && (c.out.Blocked && c.Socket.Buffered()-len(c.Socket.Input()) > smallBytes || c.hasWritten && !c.gone && c.holdsMostlyInput()) {
 		if refuses := c.refuseRest("clients hold too much memory"); refuses {
 			return // that frees its input
 		}
@@ -62,10 +64,10 @@ func (c *client) shed() {
 }
 
 // mayResendWrites reports whether closing the connection could make writes run twice, and is not the only way to free its
-// memory. It is that for an unfinished request or transaction.
-func (c *client) mayResendWrites() bool {
-	return c.hasWritten && !c.gone && c.Socket.InputBytes()+c.multi.bytes() <= c.memory()/2
-}
+// memory. It is that for input which cannot be refused.
+func (c *client) mayResendWrites() bool { return c.hasWritten && !c.gone && !c.holdsMostlyInput() }
+
+func (c *client) holdsMostlyInput() bool { return c.Socket.InputBytes()+c.multi.bytes() > c.memory()/2 }
 
 func (c *client) spare() {
 	c.worker.lent.end()
