@@ -36,6 +36,7 @@ func TestAReadWaitsForAWriteThatBeganInAnotherSlot(t *testing.T) {
 				writer.next()
 			}
 		}
+		c.others(active)[0].Disk().SyncLatency = 200 * ms // which no preemptions of the read outlast
 		run("SET a 2")
 		if bystander.send("GET b").expect(`$"1"`); len(writer.replies) > 0 {
 			c.violate("a read waited for a write of one other key")
