@@ -37,7 +37,7 @@ Two other clocks ran out before that:
 
 The first version took any change in the oldest waiting write for work. A reset connection changes it too, so a hung node was borne for 2 s, and a simulated run failed. Only an answer from its workers counts now.
 
-**That leaves 0.55 s of a gateway's timeout.** A write that has used more before its node hangs can still end in doubt. One of 560 simulated runs showed it: a script had waited 0.54 s for lent keys, and its time ran out as the failover ended. The checker fails such a run, and this is not mended.
+**That leaves 0.55 s of a gateway's timeout.** A write that has used more before its node hangs can still end in doubt. One of 560 simulated runs showed it: a script had waited 0.54 s for lent keys, and its time ran out as the failover ended. It now gets [a tenth more](bugs/a-wait-left-no-time-for-a-failover.md).
 
 Bearing only 0.8 s would have needed neither change, but lost a controller in one run of four (below).
 

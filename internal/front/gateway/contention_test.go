@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"example.com/baton/internal/format"
+	"example.com/baton/internal/front/command/commandtest"
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/testing/simhost"
 )
 
 // someKeys returns a command on so many random keys of the first few, each in a form.
@@ -177,4 +179,38 @@ func TestRivalsOnSlowDisksDoNotSpoilEachOthersTurns(t *testing.T) {
 	w.rush(w.dialMany(5), 20*time.Second, func(_ int, c *conn) {
 		w.takesAtMost(900*ms, func() { c.finalReply(inMulti(someKeys(luck, "MSET", " k%d v", 2+luck.IntN(2), 4)())...) })
 	})()
+}
+
+// A node that only its pulse speaks for is failed over after 1.2 s, which is more than the wait has left of the timeout.
+func TestATransactionThatHasWaitedIsNotInDoubtWhenANodeIsThenStarved(t *testing.T) {
+	t.Parallel()
+	for _, role := range []string{"home", "lender"} {
+		t.Run(role, func(t *testing.T) {
+			w := newWorld(t, gateway.Config{})
+			far := w.keyApartFrom("a")
+			starved := map[string]*simhost.Machine{"home": w.active("a"), "lender": w.active(far)}[role]
+			c, operator := w.dial().says(incrBoth("a", far), "*[:1 :1]"), w.dialFrom(w.clients, w.active("a").Name()+":7000")
+			w.pass(2 * time.Second)
+			operator.says("BATON PAUSE 1 400", "+OK")
+			w.After(300*ms, func() { w.clients.Go(func() { _, _ = operator.Write([]byte("BATON PAUSE 2 350\r\n")) }) })
+			w.After(630*ms, starved.Process().Starve)
+			var reply commandtest.Reply
+			w.takesAtMost(gateway.DefaultTimeout*11/10, func() { reply = c.send(incrBoth("a", far)).next() })
+			switch {
+			case strings.HasPrefix(reply.Text, "UNAVAILABLE"):
+				c.says("MGET a "+far, `*[$"1" $"1"]`)
+			case reply.String() != "*[:2 :2]":
+				t.Errorf("it got %s", reply)
+			}
+		})
+	}
+}
+
+func TestATransactionThatIsSentIntoAnOutageIsAnsweredAtItsTimeout(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	c := w.dial().says(incrBoth("a", "b"), "*[:1 :1]")
+	for _, m := range w.machines {
+		m.Process().Pause()
+	}
+	w.takesAtMost(gateway.DefaultTimeout+10*ms, func() { c.says(incrBoth("a", "b"), "-UNKNOWN…") })
 }

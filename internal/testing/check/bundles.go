@@ -39,6 +39,9 @@ func (k *checker) noteRun(c *call) {
 	if r != nil {
 		c.Run, r.got = r.name, c.got
 		r.members = append(r.members, member{serial: c.Serial})
+		if hasWrite(c) {
+			k.gateways.writingRuns[r.name] = true
+		}
 	}
 }
 

@@ -67,3 +67,24 @@ func TestOnlyAFaultAndRivalsTogetherExcuseARefusalInACalm(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyACrossingThatWritesMayBeATenthLate(t *testing.T) {
+	listsFaults := check.Event{Kind: check.KindWatch, Source: "x", Nodes: []string{"a:1"}}
+	unavailable := check.Error{Text: "UNAVAILABLE for now"}
+	for name, c := range map[string]struct {
+		call   check.Event
+		passes bool
+	}{
+		"it writes":       {across(1, 3000, 1100, "SET a <1/0>, GET b", unavailable), true},
+		"it is bare":      {alone(1, 3000, 1100, "DEL a b", unavailable), true},
+		"it is later":     {across(1, 3000, 1200, "SET a <1/0>, GET b", unavailable), false},
+		"it only reads":   {across(1, 3000, 1100, "GET a, GET b", unavailable), false},
+		"it has one slot": {across(1, 3000, 1100, "DEL b, GET {b}2", unavailable), false},
+	} {
+		report := check.Check(twoStreams("", listsFaults, alone(2, 100, 10, "GET a", nil), c.call), check.Options{})
+		late := slices.ContainsFunc(report.Violations, func(v *check.Violation) bool { return v.Rule == check.RulePrompt })
+		if late == c.passes || c.passes && !report.OK() {
+			t.Errorf("%s:\n%v", name, report.String())
+		}
+	}
+}

@@ -10,7 +10,7 @@ func (c *client) giveUpAt() host.Instant {
 	if c.worker.Now < due || !r.WouldBeInDoubt() {
 		return due
 	}
-	s := c.worker.Standstill
+	reprieve, s := r.Reprieve(due, timeout), c.worker.Standstill
 	stoodStill, pops := s.Ended != 0 && s.Ended > due.Add(-timeout), r.Spec != nil && r.Spec.HandsOver
 	if (stoodStill || pops) && c.timedOutAt < c.turnAt { // but not much longer, since some clients time a whole pipeline
 		due = max(due, min(c.turnAt.Add(timeout), due.Add(timeout/2)))
@@ -21,5 +21,5 @@ func (c *client) giveUpAt() host.Instant {
 	if q := r.Queue; r.MayPop && q != nil && !q.Upset {
 		due = max(due, q.Link.Intake.FullUntil)
 	}
-	return due
+	return max(due, reprieve)
 }

@@ -1,11 +1,14 @@
 package queue
 
 import (
+	"time"
+
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/gateway/errtext"
 	"example.com/baton/internal/front/gateway/span"
 	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/platform/host"
 )
 
 // Crossing is one that has started.
@@ -32,6 +35,20 @@ func (x *Crossing) noteExpiring() {
 
 // Over reports that it can no longer run.
 func (x *Crossing) Over() bool { return !x.InDoubt && (x.Request == nil || x.Request.Done) }
+
+// Reprieve returns when to give up on a request that would be in doubt at its timeout. A crossing may have spent some of
+// that waiting for its turn, and so have too little left for a failover. It gets that time back, up to a tenth of the timeout.
+func (r *Request) Reprieve(due host.Instant, timeout time.Duration) host.Instant {
+	x := r.Crossing
+	if x == nil || due.Sub(r.queuedAt) < timeout/2 { // one that began late may have had its tenth
+		return due
+	}
+	until := due.Add(timeout / 10)
+	for _, p := range x.Partitions {
+		until = min(until, x.Account.Queues[p].AnsweredAt.Add(timeout))
+	}
+	return max(due, until)
+}
 
 // LeaveInDoubt is given a crossing's request that is given up on, and the empty write that stands for it.
 func (x *Crossing) LeaveInDoubt(r, empty *Request) {
