@@ -34,7 +34,7 @@ var layers = []string{
 	"front/gateway/admit",
 	"front/gateway/link",
 	"front/gateway/queue front/gateway/report front/gateway/topics",
-	"front/gateway/spread",
+	"front/gateway/spread front/gateway/tracking",
 	"front/gateway/client",
 	"front/gateway front/gateway/forwarder replica/keeper",
 	"front/exec front/hub",
@@ -49,7 +49,7 @@ var layers = []string{
 var stateMachines = []string{
 	"control/agent", "control/consensus", "control/controller", "control/detect", "control/finder", "cluster/partmap", "control/placement",
 	"front/gateway/admit", "front/gateway/base", "front/gateway/client", "front/gateway/forwarder", "front/gateway/link", "front/gateway/queue",
-	"front/gateway/report", "front/gateway/spread", "front/gateway/topics",
+	"front/gateway/report", "front/gateway/spread", "front/gateway/topics", "front/gateway/tracking",
 	"front/gateway", "front/hub", "front/multi", "front/pubsub", "platform/diskguard", "platform/loop", "cluster/peer", "platform/scheduler",
 	"front/across", "replica/files", "replica/ledger", "replica/log", "replica/names", "replica/partition", "replica/tables", "replica/replication",
 	"replica/bookings", "replica/clock", "replica/keys", "replica/upkeep", "replica/waits",

@@ -97,7 +97,7 @@ func (p *Predecessor) Prepare(plaintext bool) error {
 		return err
 	}
 	p.scripts, p.briefing = nil, nil
-	return p.own.wire.say(&message{Ready: &ready{Plaintext: plaintext, Tickets: true, Surveys: true, Supervisor: p.family.Keeper.supervisorName()}})
+	return p.own.wire.say(&message{Ready: &ready{Plaintext: plaintext, Tickets: true, Tracks: true, Surveys: true, Supervisor: p.family.Keeper.supervisorName()}})
 }
 
 // TakeOver gives the gateway the connections as they come, until Close. It returns once the predecessor allows for new

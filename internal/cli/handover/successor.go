@@ -38,6 +38,7 @@ type Successor struct {
 	plaintext bool
 	claims    bool // at the same supervisor
 	tickets   bool
+	tracks    bool
 	patience  *time.Timer
 	lost      atomic.Bool // it has gone since this gateway retired
 
@@ -90,7 +91,7 @@ func (s *Successor) brief(ports *Ports) error {
 	if m, _, err = s.wire.receive(); err != nil || m.Ready == nil {
 		return cmp.Or(unlessEnded(err), errors.New("it did not get ready"))
 	}
-	s.plaintext, s.tickets = m.Ready.Plaintext, m.Ready.Tickets
+	s.plaintext, s.tickets, s.tracks = m.Ready.Plaintext, m.Ready.Tickets, m.Ready.Tracks
 	s.surveys = m.Ready.Surveys
 	s.claims = m.Ready.Supervisor != "" && m.Ready.Supervisor == s.family.Keeper.supervisorName()
 	return nil
@@ -160,6 +161,9 @@ func (s *Successor) Takes(socket host.Socket) bool {
 
 // ShowsTickets implements moving.Successor.
 func (s *Successor) ShowsTickets() bool { return s.tickets }
+
+// Tracks implements moving.Successor.
+func (s *Successor) Tracks() bool { return s.tracks }
 
 // Take implements moving.Successor.
 func (s *Successor) Take(socket host.Socket, m *moving.Moved) {

@@ -110,6 +110,7 @@ type port struct {
 type ready struct {
 	Plaintext  bool   // it takes connections that have no TLS
 	Tickets    bool   `json:",omitempty"` // see moving.Successor
+	Tracks     bool   `json:",omitempty"` // likewise
 	Surveys    bool   `json:",omitempty"` // it answers them
 	Supervisor string `json:",omitempty"` // at which it claims connections
 }

@@ -53,7 +53,7 @@ func TestData(t *testing.T) {
 		rpush l a b a a c => :5
 		lrem l -2 a => :2
 		lrange l 0 -1 => *[$"a" $"b" $"c"]
-		hello 3 => %[$"server" $"redis" $"version" $"7.2.4" $"proto" :3…
+		hello 3 => %[$"server" $"redis" $"version" $"7.4.0" $"proto" :3…
 		hgetall h => %[$"f" $"9223372036854775807"]
 		zpopmax z 1 => *[*[$"c" ,3]]`)
 }

@@ -58,11 +58,12 @@ func TestClients(t *testing.T) {
 }
 
 // The two sequences after CLIENT CACHING YES are those of rueidis's DoCache.
-func TestNoReadCanBeCached(t *testing.T) {
+func TestNoReadOfANodeCanBeCached(t *testing.T) {
 	const refused = "-ERR client-side caching is not supported…"
 	newNode(t).expect(`
 		client tracking on => ` + refused + `
-		client tracking on bcast optin => ` + refused + `
+		client tracking on bcast => ` + refused + `
+		client tracking on bcast optin => -ERR OPTIN and OPTOUT are not compatible with BCAST
 		client tracking on optin => +OK
 		get k => _
 		client caching yes => ` + refused + `
@@ -74,6 +75,28 @@ func TestNoReadCanBeCached(t *testing.T) {
 		get k => ` + refused + `
 		exec => +SESSION
 		get k => _`)
+}
+
+func TestTrackingRefusesOptionsThatDoNotFit(t *testing.T) {
+	newNode(t).expect(`
+		client tracking maybe => -ERR syntax error
+		client tracking on prefix => -ERR syntax error
+		client tracking on prefix a => -ERR PREFIX option requires BCAST…
+		client tracking on bcast prefix a prefix ab => -ERR Prefix 'ab' overlaps…
+		client tracking on bcast prefix ` + strings.Repeat("x", 501) + ` => -ERR a connection tracks at most…
+		client tracking on optin optout => -ERR You can't specify both…
+		client tracking on redirect x => -ERR value is not an integer…
+		client tracking on redirect 0 => -ERR The client ID…
+		client tracking on redirect 1 redirect 2 => -ERR A client can only redirect…
+		client caching yes => -ERR CLIENT CACHING can be called only…
+		client getredir => :-1
+		client tracking on optin noloop => +OK
+		client tracking on optout => -ERR You can't switch OPTIN/OPTOUT…
+		client tracking on bcast => -ERR You can't switch BCAST…
+		client caching no => -ERR CLIENT CACHING NO is only valid…
+		client trackinginfo => *[$"flags" *[$"on" $"optin" $"noloop"] $"redirect" :0 $"prefixes" *[]]
+		client tracking off => +OK
+		client getredir => :-1`)
 }
 
 func TestCluster(t *testing.T) {

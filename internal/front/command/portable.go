@@ -15,19 +15,19 @@ type Portable struct {
 	Caching                   uint8
 }
 
-// Portable leaves out the client's rights and subscriptions.
+// Portable leaves out the client's rights and subscriptions, and all of its Tracking but OPTIN.
 func (cl *Client) Portable() Portable {
 	l := cl.Labels()
 	return Portable{
 		ID: cl.ID, CreatedMs: cl.CreatedMs, Name: l.Name, LibName: l.LibName, LibVersion: l.LibVersion,
 		User: l.User, Password: cl.Password(), Greeted: l.Greeted, LoggedIn: l.LoggedIn, Proto: l.Proto, Database: l.Database,
-		NoDatabase: cl.noDatabase, Tracking: cl.tracking, Caching: uint8(cl.caching),
+		NoDatabase: cl.noDatabase, Tracking: cl.Tracking.OptIn, Caching: uint8(cl.caching),
 	}
 }
 
 // Become makes a new client go on from p, with the rights that users give it. It reports false if they refuse its login.
 func (cl *Client) Become(p Portable, users auth.Users) (admitted bool) {
-	cl.CreatedMs, cl.tracking, cl.caching = p.CreatedMs, p.Tracking, cachingState(p.Caching)
+	cl.CreatedMs, cl.Tracking, cl.caching = p.CreatedMs, Tracking{On: p.Tracking, OptIn: p.Tracking}, cachingState(p.Caching)
 	if p.LoggedIn {
 		if users.Authenticate(p.User, p.Password) == 0 {
 			return false

@@ -73,6 +73,8 @@ type Call struct {
 	Server Server
 	// Channels is nil on a gateway, which runs none of the commands that need it.
 	Channels Channels
+	// Tracker is nil on a node.
+	Tracker Tracker
 	// MarginMs is added to each lifetime. It is 0 unless a pause has put the clock behind, which may then jump.
 	MarginMs int64
 	// Lifetimes, if it is not nil, collects those that commands give.

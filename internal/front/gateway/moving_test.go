@@ -10,11 +10,16 @@ import (
 )
 
 // taker is a successor that only notes what it is given.
-type taker struct{ taken []*moving.Moved }
+type taker struct {
+	taken []*moving.Moved
+	old   bool
+}
 
 func (*taker) Takes(host.Socket) bool { return true }
 
 func (*taker) ShowsTickets() bool { return true }
+
+func (s *taker) Tracks() bool { return !s.old }
 
 func (s *taker) Take(_ host.Socket, m *moving.Moved) { s.taken = append(s.taken, m) }
 

@@ -150,6 +150,9 @@ func (s *Ear) listenFrom(args [][]byte) bool {
 		w.Next()
 		q.Pass = pubsub.Pass{From: record.Index(w.Number()), Signature: w.Number()}
 	}
+	if q.Tracks = w.More() && command.Is(w.Rest[0], "tracks"); q.Tracks {
+		w.Next()
+	}
 	l, limits := s.listener(w), s.x.Client.Limits
 	if l == nil {
 		return true

@@ -103,6 +103,8 @@ type ear struct {
 	// place is that of its next event, unless the tap is further on.
 	place pubsub.Place
 	keys  bool
+	// tracks says that its listener keeps clients' caches right, and so must hear of flushes and of who has written.
+	tracks bool
 	// notary, if its listener takes passes, signs the places that it is told.
 	notary *Notary
 	// owed says that it is to be told its place, once the tap is past the record until. If that answers an ask, the gate
@@ -123,6 +125,7 @@ type Hearing struct {
 	Partition   record.PartitionID
 	Tag, Ask    uint64
 	Keys        bool
+	Tracks      bool
 	Branch      record.BranchID
 	Place       pubsub.Place // zero for the end of the log
 	Rights      auth.Rights  // its user's
@@ -272,6 +275,7 @@ func (h *Hub) hear(l *Listener, q Hearing) {
 		e.gate.Stamp(h.host.Now())
 	}
 	e.setKeys(q.Keys)
+	e.tracks = q.Tracks
 	h.visit(t)
 }
 
@@ -416,15 +420,45 @@ func (t *tap) Post() { t.hub.do(func() { t.hub.visit(t) }) }
 // spread pushes the events of some records to the ears that want them.
 func (h *Hub) spread(t *tap, x *partition.Extent) {
 	index := x.First
-	hear := func(event uint64, m *record.Message) { h.push(t, pubsub.Place{Record: index, Event: event}, m) }
-	for r := range x.Run.All() {
+	var r record.Record
+	hear := func(event uint64, m *record.Message) {
+		if place := (pubsub.Place{Record: index, Event: event}); m == nil {
+			h.pushFlush(t, place)
+		} else {
+			h.push(t, place, m, r)
+		}
+	}
+	for r = range x.Run.All() {
 		h.events.Each(r, t.database, t.keyEars > 0, hear)
 		index++
 	}
 	t.next = max(t.next, index)
 }
 
-func (h *Hub) push(t *tap, place pubsub.Place, m *record.Message) {
+func (h *Hub) pushFlush(t *tap, place pubsub.Place) {
+	for _, e := range slices.Clone(t.ears) {
+		switch {
+		case !e.tracks || e.lost || place.Before(e.place):
+		case e.listener.Mailbox.Full():
+			h.end(e, pubsub.Retry)
+		default:
+			e.place = place.After()
+			e.tell(pubsub.Flushed, 0)
+		}
+	}
+}
+
+// heard encodes one of a record's events for an ear.
+func (e *ear) heard(place pubsub.Place, m *record.Message, r record.Record) *pubsub.Push {
+	n := pubsub.Notice{Word: pubsub.Heard, Partition: int(e.tap.Partition()), Place: place, Message: *m}
+	if e.tracks && r.Kind() == record.KindChanges && r.HasOutcome() {
+		o := r.Outcome()
+		n.Writer = pubsub.Writer{ID: uint64(o.ID), Number: o.Number}
+	}
+	return n.Push()
+}
+
+func (h *Hub) push(t *tap, place pubsub.Place, m *record.Message, r record.Record) {
 	if h.entries, h.hearers = h.candidates(m).Skim(h.entries[:0], m), h.hearers[:0]; len(h.entries) == 0 {
 		return
 	}
@@ -435,18 +469,22 @@ func (h *Hub) push(t *tap, place pubsub.Place, m *record.Message) {
 		}
 	}
 	h.mu.Unlock()
-	var push *pubsub.Push
+	var plain, tracked *pubsub.Push
 	for _, l := range h.hearers {
 		switch e := l.ears[t.Partition()]; {
 		case e == nil || e.lost || place.Before(e.place) || !command.AllowsMessage(l.limits, m):
 		case l.Mailbox.Full():
 			h.end(e, pubsub.Retry)
 		default:
-			if push == nil {
-				push = (&pubsub.Notice{Word: pubsub.Heard, Partition: int(t.Partition()), Place: place, Message: *m}).Push()
+			push := &plain
+			if e.tracks {
+				push = &tracked
+			}
+			if *push == nil {
+				*push = e.heard(place, m, r)
 			}
 			e.place = place.After()
-			l.Mailbox.Put(push)
+			l.Mailbox.Put(*push)
 		}
 	}
 }

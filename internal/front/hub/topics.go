@@ -159,7 +159,7 @@ func (h *Hub) Subscribers(cl *command.Client, sharded bool, channel []byte) int 
 func (h *Hub) Subscribed(cl *command.Client, sharded bool) []string {
 	kind := pubsub.KindOf(sharded)
 	h.mu.Lock()
-	names := h.index.Names(kind)
+	names := slices.DeleteFunc(h.index.Names(kind), func(name string) bool { return h.index.Find(pubsub.Topic{Kind: kind, Name: name}).Subscribers == 0 })
 	h.mu.Unlock()
 	slices.Sort(names)
 	return slices.DeleteFunc(names, func(name string) bool { return pubsub.Topic{Kind: kind, Name: name}.Refusal(cl.Limits) != "" })

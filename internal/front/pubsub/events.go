@@ -30,7 +30,7 @@ type Events struct {
 }
 
 // Each calls hear for each event of a record in a database. It leaves key events out unless keys is set.
-// The message is good only during the call.
+// The message is good only during the call. It is nil for a flush.
 func (e *Events) Each(r record.Record, database int, keys bool, hear func(event uint64, m *record.Message)) {
 	if r.Kind() == record.KindMessage {
 		e.message = r.Message()
@@ -43,7 +43,9 @@ func (e *Events) Each(r record.Record, database int, keys bool, hear func(event 
 	var c record.Change
 	for body, n := r.Body(), uint64(0); len(body) > 0; n += 2 {
 		body, _ = c.Cut(body)
-		if e.event = append(e.event[:0], eventName(&c)...); len(e.event) > 0 {
+		if c.Op == record.Clear {
+			hear(n, nil)
+		} else if e.event = append(e.event[:0], eventName(&c)...); len(e.event) > 0 {
 			hear(n, e.keyEvent(command.Keyspace, database, c.Key, e.event))
 			hear(n+1, e.keyEvent(command.Keyevent, database, e.event, c.Key))
 		}
@@ -59,8 +61,6 @@ func (e *Events) keyEvent(prefix string, database int, name, payload []byte) *re
 // eventName names a change after the plainest command that has its effect, if it has an event. docs/pubsub.md has the table.
 func eventName(c *record.Change) string {
 	switch {
-	case c.Op == record.Clear:
-		return ""
 	case c.Op == record.Delete:
 		return "del"
 	case c.Op == record.Expire:

@@ -72,6 +72,8 @@ const (
 	At    Word = "at"    // all before the Place has been pushed, which covers all that was saved when the Ask came
 	Retry Word = "retry" // nothing follows under this Tag: ask again from the last place
 	Lost  Word = "lost"  // nothing follows, and what came after the last place cannot be had
+	// Flushed is an At just after the partition was emptied. Only a listener that TRACKS gets it.
+	Flushed Word = "flushed"
 	// Crowded is of no partition. The node's listeners have too many topics, so drop as many bytes of them as the Tag says.
 	Crowded Word = "crowded"
 	// Copies has no place or tag. It names the Nodes that have a copy of the partition, or are being given one.
@@ -86,6 +88,9 @@ type Pass struct {
 	Signature uint64 // or 0 for no pass
 }
 
+// Writer names the numbered write that has made a change. It is zero if none has.
+type Writer struct{ ID, Number uint64 }
+
 // Notice is a hub's push to a listener. Those that are Heard have no Tag, Ask or Branch, so that all listeners can share
 // their bytes. They belong to the tag of the last notice that was At.
 type Notice struct {
@@ -94,6 +99,7 @@ type Notice struct {
 	Tag, Ask, Branch uint64
 	Place
 	Signature uint64 // of a Pass from the Place, if the listener has asked for one
+	Writer    Writer // of a key event, if the listener TRACKS
 	record.Message
 	Nodes []string // their addresses
 }
@@ -108,14 +114,21 @@ func (n *Notice) Push() *Push {
 		w.Strings(n.Nodes...)
 		return &Push{Bytes: w.Buf}
 	}
-	if n.Signature == 0 {
-		w.Push(7)
-	} else {
+	switch {
+	case n.Writer.Number != 0:
+		w.Push(9)
+	case n.Signature != 0:
 		w.Push(8)
+	default:
+		w.Push(7)
 	}
 	w.Simple(string(n.Word))
 	for _, number := range [...]uint64{uint64(n.Partition), uint64(n.Record), n.Event} {
 		w.Int(int64(number))
+	}
+	if n.Writer.Number != 0 {
+		w.Int(int64(n.Writer.ID))
+		w.Int(int64(n.Writer.Number))
 	}
 	if n.Word == Heard {
 		return &Push{Bytes: Mail(w.Buf).With(&n.Message)}
@@ -136,9 +149,9 @@ func (n *Notice) Pass() Pass { return Pass{n.Record, n.Signature} }
 func (n *Notice) Parse(push []byte) bool {
 	head, rest, _ := resp.CutElement(push)
 	word, rest, _ := resp.CutElement(rest)
-	words := [...]Word{Heard, At, Retry, Lost, Crowded, Copies, Unused}
+	words := [...]Word{Heard, At, Retry, Lost, Crowded, Copies, Unused, Flushed}
 	i := slices.IndexFunc(words[:], func(w Word) bool { return string(w) == string(word.Text) })
-	if i < 0 || head.Len != 7 && head.Len != 8 && words[i] != Copies {
+	if i < 0 || (head.Len < 7 || head.Len > 9) && words[i] != Copies {
 		return false
 	}
 	number := func() uint64 {
@@ -163,6 +176,9 @@ func (n *Notice) Parse(push []byte) bool {
 	}
 	if head.Len == 8 {
 		n.Signature = number()
+	}
+	if head.Len == 9 {
+		n.Writer = Writer{number(), number()}
 	}
 	for m := range Mail(rest).All() {
 		n.Message = m

@@ -8,8 +8,8 @@ import (
 
 // The version of Redis whose replies Baton gives. Clients choose features by it.
 const (
-	RedisVersion       = "7.2.4"
-	RedisVersionNumber = 0x07_02_04
+	RedisVersion       = "7.4.0"
+	RedisVersionNumber = 0x07_04_00
 )
 
 // Writer appends replies to Buf. Proto 3 selects RESP3, and anything else RESP2.

@@ -24,6 +24,9 @@ func (c *client) takeAnswer(r *queue.Request, reply []byte) {
 		c.give(r, reply)
 		return
 	}
+	if c.tracker != nil {
+		c.tracker.noteOwnWrite(r)
+	}
 	c.Answer(r, reply)
 }
 

@@ -54,6 +54,7 @@ type client struct {
 	caller     base.Caller
 	bundle     *bundle // that is open, or nil
 	subscriber *topics.Subscriber
+	tracker    *tracker
 	changes    *changeRun // nil until it sends one
 	pop        *blockedPop
 	charged    int64
@@ -79,7 +80,7 @@ type client struct {
 func newClient(w *Worker, p *port, id uint64, addr string) *client {
 	c := &client{worker: w, desk: desk{port: p}, replies: replies{replyBytes: firstReplyBytes, outputDue: host.Never}}
 	c.state = command.NewClient(id, addr, p.addr, p.NowMs(), w.Config.Users().Authenticate(auth.DefaultUser, ""))
-	c.call = command.Call{Out: &c.out.Writer, Client: c.state, Server: &c.desk}
+	c.call = command.Call{Out: &c.out.Writer, Client: c.state, Server: &c.desk, Tracker: c}
 	c.task, c.waiting.TakeTurn = w.NewTask(c.wake), c.takeTurn
 	c.upload.claim = w.Hall.uploads.Claim(allowance.Requests, c.task)
 	return c
@@ -120,7 +121,9 @@ func (c *client) noteLogin() {
 		c.multi.BreakWatches() // they are on the other account's links
 		c.stayForDoubts()
 	}
-	c.account = now
+	if c.account = now; c.tracker != nil {
+		c.trackAsUser()
+	}
 }
 
 // wake is the client's task. It reads, and leaves the rest of run to its worker (phases.go).
@@ -313,6 +316,9 @@ func (c *client) finish() {
 	if c.subscriber != nil && c.givePushes(now) {
 		c.cutOff()
 	}
+	if c.tracker != nil && !c.Closed() {
+		c.tracker.finish()
+	}
 	c.dismissIfImmovable()
 	if c.Closed() || !c.drain(now) && c.flush(now) != nil || c.gone && !c.stalled || c.gone && !c.hasRoom() {
 		c.close()
@@ -472,6 +478,7 @@ func (c *client) close() {
 	c.pop.end()
 	c.multi.reset(c.worker)
 	c.endSubscriptions()
+	c.closeTracking()
 	if c.consumer != nil {
 		c.consumer.HangUp()
 	}

@@ -44,6 +44,7 @@ func (c *client) noteSkipped(args [][]byte) {
 	if ends := c.multi.Skip(c.state, args, new(queue.Watch)); ends {
 		c.multi.reset(c.worker)
 	}
+	c.state.Tracking.Asked = false
 }
 
 func (c *client) countSkipped() {

@@ -91,6 +91,9 @@ func (c *client) dispatch(args [][]byte, text []byte) (started bool) {
 	if c.compiled = false; len(c.out.Buf) > start {
 		c.keepInOrder(start)
 	}
+	if c.tracker != nil {
+		c.track(&st, why == "")
+	}
 	return true
 }
 
@@ -108,6 +111,9 @@ func (c *client) judge(st *step) verdict {
 		if refused := c.refusesBehindRead(st); refused {
 			return overloads
 		}
+		return waits
+	case c.tracker != nil && c.awaitsWatches(st):
+		c.leaveLine()
 		return waits
 	case c.worker.Config.Keeper != nil:
 		if v := c.awaitTrail(st); v != starts {
@@ -138,7 +144,7 @@ func (c *client) mustWait(st *step) bool {
 		return c.awaitsChannels(spec)
 	case spec.Scope == command.Local && spec.Name != "time" || spec.Name == "reset":
 		// These may change the account, whose queues keep the order.
-		return spec.NoAuth && c.WaitFor(c.unanswered())
+		return spec.NoAuth && c.WaitFor(c.unanswered()) || c.awaitsPrefixes(st)
 	case c.account.Queues == nil:
 		return spec.Name != "quit" && !spec.Blocks() && c.waitsInTime()
 	case !spec.Blocks() && c.worker.lacksRoomFor(spec) && c.waitsInTime():

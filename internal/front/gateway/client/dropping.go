@@ -87,7 +87,7 @@ func (c *client) dropReplies() {
 			r.Buf, r.LongBytes, c.heldBytes = rest, 0, c.heldBytes-len(r.Buf)+len(rest)
 		}
 	}
-	if len(c.long) > 0 && (c.subscriber == nil || !c.trailing.trail.Whole()) { // a trail has the places of its pushes
+	if len(c.long) > 0 && (c.subscriber == nil && c.tracker == nil || !c.trailing.trail.Whole()) { // a trail has the places of its pushes
 		c.dropFromOutput()
 	}
 }

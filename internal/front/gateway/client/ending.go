@@ -74,6 +74,7 @@ func (c *client) stopReading() {
 		c.Advance(conn.Closing)
 		c.closingSince = c.worker.Now
 		c.leaveLine()
+		c.windDownTracking()
 		if c.endSubscriptions(); c.consumer != nil {
 			c.consumer.HangUp() // which ends the wait of a call
 		}

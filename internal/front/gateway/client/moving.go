@@ -72,6 +72,12 @@ func (c *client) invited() bool {
 	return c.move.to != nil && c.move.to == c.worker.Hall.successor.Load()
 }
 
+// successorTakes reports whether an invited client can move at all.
+func (c *client) successorTakes() bool {
+	to := *c.move.to
+	return to.Takes(c.Socket.Host()) && !c.redirects() && (!c.tracks() || to.Tracks())
+}
+
 // unbound reports that nothing but its unanswered commands ties the client to this gateway.
 func (c *client) unbound() bool {
 	ends := c.Closing() || c.ended || c.gone || c.Socket.Ended() || c.leaving()
@@ -95,7 +101,7 @@ func (c *client) awaitsMove(spec *command.Spec) bool {
 	switch {
 	case !c.invited() || !c.unbound():
 		return false
-	case !(*c.move.to).Takes(c.Socket.Host()):
+	case !c.successorTakes():
 		if consumes && c.head == nil && c.out.Unsent() == 0 {
 			c.expel()
 		}
@@ -114,14 +120,14 @@ func (c *client) awaitsMove(spec *command.Spec) bool {
 
 // dismissIfImmovable comes before a round's replies are written, since the client pauses until it has them.
 func (c *client) dismissIfImmovable() {
-	if c.invited() && c.unbound() && !c.busy && !c.state.Subscribed && !(*c.move.to).Takes(c.Socket.Host()) {
+	if c.invited() && c.unbound() && !c.busy && (!c.state.Subscribed || c.redirects()) && !c.successorTakes() {
 		c.dismissed = true
 	}
 }
 
 // moveIfQuiet comes after they are written.
 func (c *client) moveIfQuiet() {
-	if !c.invited() || !c.unbound() || !(*c.move.to).Takes(c.Socket.Host()) {
+	if !c.invited() || !c.unbound() || !c.successorTakes() {
 		return
 	}
 	if c.head != nil || c.out.Unsent() > 0 || c.busy && c.pop == nil || c.subscriber != nil && !c.subscriber.Mailbox.Empty() {
@@ -151,7 +157,7 @@ func (c *client) moveIfQuiet() {
 func (c *client) moved() *moving.Moved {
 	return &moving.Moved{
 		Client: c.state.Portable(), ClusterPort: c.desk.shown != nil, PopWaited: c.move.popWaited,
-		Owed: c.Socket.Owes(), Doubts: c.doubts, Waited: c.waited, Failed: c.failed,
+		Owed: c.Socket.Owes(), Doubts: c.doubts, Waited: c.waited, Failed: c.failed, Tracking: c.movedTracking(), Tracks: c.tracks(),
 	}
 }
 
@@ -188,6 +194,7 @@ func (g *Hall) Adopt(conn host.Conn, m *moving.Moved) {
 		case !admitted:
 			c.expel()
 		default:
+			c.adoptTracking(m)
 			if c.Socket.Preload(m.Input); m.Owed {
 				c.Socket.Owe()
 			}

@@ -144,7 +144,7 @@ func appendRefusals(b []byte, n int) []byte {
 
 // doneTail returns a last request that can hold further replies.
 func (c *client) doneTail() *queue.Request {
-	if !c.tail.Done {
+	if !c.tail.Done || c.tail.Marked {
 		r := c.worker.pool.NewRequest(once.Read)
 		r.Done = true
 		c.list(r)
@@ -266,6 +266,9 @@ func (c *client) release() {
 		c.owe(r)
 		if r.Refusals > 0 {
 			c.out.Buf, c.heldBytes = appendRefusals(c.out.Buf, int(r.Refusals)), c.heldBytes-int(r.Refusals)*len(overloadedReply)
+		}
+		if r.Marked {
+			c.passMark(r)
 		}
 		c.worker.pool.Recycle(r)
 	}

@@ -305,7 +305,7 @@ func (c *client) logReply(step moving.Step, reply []byte) {
 
 // logDoubt comes before the reply that leaves the client in doubt is logged.
 func (c *client) logDoubt() {
-	c.trailing.trail.Unsettled(c.move.unsettled || !c.state.IsOrdinary() || c.trailing.ends)
+	c.trailing.trail.Unsettled(c.move.unsettled || !c.state.IsOrdinary() || c.redirects() || c.trailing.ends)
 }
 
 // logPushes is given where in the output's buffer they begin.

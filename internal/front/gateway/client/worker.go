@@ -11,6 +11,7 @@ import (
 	"example.com/baton/internal/front/gateway/link"
 	"example.com/baton/internal/front/gateway/queue"
 	"example.com/baton/internal/front/gateway/report"
+	"example.com/baton/internal/front/gateway/tracking"
 	"example.com/baton/internal/front/pubsub"
 )
 
@@ -22,6 +23,7 @@ type Worker struct {
 	Hall     *Hall
 	links    link.Switchboard
 	accounts map[link.Login]*queue.Account
+	tables   map[*queue.Account]*tracking.Table
 
 	// What has something to write, or to see to, at the end of the round.
 	touchedClients []*client

@@ -22,6 +22,10 @@ type Moved struct {
 	// Owed says that the reply to a write is still on its way. The rest are the client's fields of the same names.
 	Owed, Doubts, Waited, Failed bool
 
+	// Tracks says that it may have cached something under its Tracking.
+	Tracking *command.Tracking `json:",omitempty"`
+	Tracks   bool              `json:",omitempty"`
+
 	Topics []MovedTopic
 	Places []MovedPlace
 	Ticket *Ticket `json:",omitempty"`
@@ -37,6 +41,8 @@ type Successor interface {
 	Takes(host.Socket) bool
 	// ShowsTickets reports whether it gives a Moved's to the nodes. Otherwise they would count the subscriber twice.
 	ShowsTickets() bool
+	// Tracks reports whether it serves client-side caching. Otherwise a client's cache would go stale unnoticed.
+	Tracks() bool
 	// Take leaves the socket closed. If the connection does not arrive, it must come back through Adopt.
 	Take(host.Socket, *Moved)
 }

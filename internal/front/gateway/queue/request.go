@@ -59,9 +59,11 @@ type core struct {
 	MayPop bool
 	// MayPublish says that one of its commands may (client/publisher.go).
 	MayPublish bool
-	Guess      uint8 // the id of the one on which it has started, or 0 (client/guess.go)
-	Due        host.Instant
-	Worked     time.Duration // its client's, when it began
+	// Marked says that invalidations wait behind its reply (client/tracking.go).
+	Marked bool
+	Guess  uint8 // the id of the one on which it has started, or 0 (client/guess.go)
+	Due    host.Instant
+	Worked time.Duration // its client's, when it began
 
 	Passage
 

@@ -56,6 +56,9 @@ func (l *listener) mindGrant(f *feed, grant *auth.Grant) {
 			}
 		}
 	}
+	if narrower {
+		l.doubt(f)
+	}
 	for _, t := range append(inOrder(f.topics), inOrder(l.wide)...) {
 		if narrower && l.wide[t] || withheld(t, grant) != "" {
 			l.breakSubscribers(t)

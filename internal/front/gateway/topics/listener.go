@@ -45,6 +45,8 @@ type listener struct {
 	changes   []*change // in the order of their deadlines
 	renewals  []*change // likewise, those that wait less
 	dropped   []*member // that are still in the index
+	// wideWatches are the watches of wide topics (watch.go).
+	wideWatches []*Watch
 	backlog
 	moves
 }
@@ -68,6 +70,7 @@ type feed struct {
 	place  pubsub.Place // zero until it is first answered
 	pass   pubsub.Pass  // from no later than the place. Without one, only a user who may follow changes can go on at another node.
 	rewinding
+	assurance
 
 	owed    bool // an ask has yet to be sent
 	waiting []*change
@@ -213,12 +216,14 @@ func (l *listener) run() {
 		}
 		l.mindGrant(f, active.Grant)
 		l.briefStandbys(f)
+		l.mindWatches(f, refresh)
 		switch l.task.RunBy(l.refreshAt); {
 		case active.Nowhere() && a.FollowsMap() && a.Level >= format.Level5 && f.pass.Signature == 0:
 			l.askForPass(p)
 		case active.Nowhere() && a.FollowsMap(): // whatever it comes to hold is new, unless the map is old
 			f.place.Record = max(f.place.Record, 1)
 			f.answer(l.serial)
+			l.assure(f, l.serial)
 		case !active.Up:
 			active.NoteDemand()
 		case a.Now < f.retryAt:
@@ -249,7 +254,7 @@ func (l *listener) ask(p int, to *link.Link) {
 	}
 	f.link, f.owed = to, false
 	words, ask := []string{"LISTEN.FROM"}, l.serial
-	if len(f.waiting) == 0 {
+	if len(f.waiting) == 0 && f.watches == 0 {
 		ask = 0 // which spares an idle node the renewal of its leases
 	}
 	for _, n := range [...]uint64{uint64(p), f.tag, ask, uint64(f.keys + l.wideKeys), f.branch, uint64(f.place.Record), f.place.Event} {
@@ -258,6 +263,9 @@ func (l *listener) ask(p int, to *link.Link) {
 	words = append(words, "COPIES")
 	if l.nodes.Level >= format.Level5 {
 		words = append(words, "PASS", strconv.FormatUint(uint64(f.pass.From), 10), strconv.FormatUint(f.pass.Signature, 10))
+		if f.watches > 0 {
+			words = append(words, "TRACKS")
+		}
 	}
 	to.Command(words...)
 	if to.QuietSince == 0 {
@@ -323,6 +331,10 @@ func (l *listener) actOn(from *link.Link, n *pubsub.Notice) (done bool) {
 		}
 		f.pass = n.Pass()
 		f.answer(n.Ask)
+		l.assure(f, n.Ask)
+	case n.Word == pubsub.Flushed:
+		f.place = later(f.place, n.Place)
+		l.tellMissed(f)
 	default:
 		if n.Word == pubsub.Lost {
 			l.lose(f)
@@ -347,6 +359,7 @@ func (f *feed) answer(ask uint64) {
 // lose disconnects the subscribers that may have missed a message of a feed, since Redis's protocol has no other way to say so.
 func (l *listener) lose(f *feed) {
 	f.branch, f.place, f.pass, f.rewinding = 0, pubsub.Place{}, pubsub.Pass{}, rewinding{}
+	l.doubt(f)
 	for _, t := range append(inOrder(f.topics), inOrder(l.wide)...) {
 		l.breakSubscribers(t)
 	}
@@ -354,7 +367,9 @@ func (l *listener) lose(f *feed) {
 
 func (l *listener) breakSubscribers(t pubsub.Topic) {
 	for _, m := range l.index.Find(t).Members {
-		m.Holder.Mailbox.Break()
+		if m.Holder.watch == nil {
+			m.Holder.Mailbox.Break()
+		}
 	}
 }
 
@@ -366,6 +381,8 @@ func (l *listener) deliver(f *feed, n *pubsub.Notice) {
 		var pushes [2]*pubsub.Push // in each protocol
 		for _, member := range e.Members {
 			switch s := member.Holder.Subscriber; {
+			case s == nil:
+				member.Holder.watch.owner.Heard(n)
 			case !member.Holder.stage.hears() || n.Before(s.nextPlace(f)) || !command.AllowsMessage(s.Limits, m):
 			case s.Mailbox.Full():
 				s.Mailbox.Break()

@@ -11,7 +11,7 @@ import (
 // shedTime is how long the nodes are given to learn of a shedding. All of them have the patterns, so all may ask at once.
 const shedTime = 200 * time.Millisecond
 
-// shed closes the subscribers that have the most topics on a crowded node, until that frees so many bytes.
+// shed closes the subscribers that have the most topics on a crowded node, until that frees so many bytes. Watches go first.
 func (l *listener) shed(from *link.Link, bytes int) {
 	a := l.nodes
 	if a.Now.Sub(l.shedAt) < shedTime {
@@ -24,12 +24,16 @@ func (l *listener) shed(from *link.Link, bytes int) {
 			topics = append(topics, inOrder(f.topics)...)
 		}
 	}
+	bytes = l.shedWatches(topics, bytes)
 	var holders []*Subscriber
 	shares := map[*Subscriber]int{}
 	for _, t := range topics {
 		var q pubsub.Quota
 		q.Charge(t, 1)
-		members := l.index.Find(t).Members
+		var members []*member
+		if e := l.index.Find(t); e != nil {
+			members = slices.DeleteFunc(slices.Clone(e.Members), func(m *member) bool { return m.Holder.watch != nil })
+		}
 		for _, m := range members {
 			if shares[m.Holder.Subscriber] == 0 {
 				holders = append(holders, m.Holder.Subscriber)

@@ -49,6 +49,7 @@ type Subscriber struct {
 type subscription struct {
 	*Subscriber
 	stage stage
+	watch *Watch // in place of those, or nil
 }
 
 type member = pubsub.Member[subscription]
@@ -226,7 +227,7 @@ func (s *Subscriber) add(t pubsub.Topic) (fits bool) {
 	if s.Topics == nil {
 		s.Topics = map[pubsub.Topic]*member{}
 	}
-	m := l.index.Add(t, subscription{s, arriving})
+	m := l.index.Add(t, subscription{Subscriber: s, stage: arriving})
 	s.Topics[m.Topic] = m // under the index's copy of the name, so that there is only one
 	l.list(m.Topic)
 	return true
