@@ -36,7 +36,7 @@ func main() {
 	root := &cobra.Command{Use: "benchmarks", Short: "Measure Baton on clusters of real processes", SilenceUsage: true}
 	root.CompletionOptions.DisableDefaultCmd = true
 	root.AddCommand(failover.Command(), proxies.Command(), versus.Command(), versus.Onsale(), seats.Command(), soak.Command(), streams.Command(), heavy.Command(), follow.Command(), examples.Command(), drills.Operations(), drills.Storms(), longlived.Command(), moving.Command())
-	root.AddCommand(large.Command(), messages.Command(), surge.Command(), upgrade.Command(), upgrade.Rolling(), crashes.Command())
+	root.AddCommand(large.Command(), messages.Command(), messages.Invalidations(), surge.Command(), upgrade.Command(), upgrade.Rolling(), crashes.Command())
 	root.AddCommand(archive.Command(), checkouts.Command(), fleet.Relay(), fleet.Lone(), fleet.Shoppers())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)

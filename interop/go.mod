@@ -8,6 +8,7 @@ require (
 	github.com/go-redsync/redsync/v4 v4.18.2
 	github.com/redis/go-redis/v9 v9.24.1
 	github.com/redis/rueidis v1.0.80
+	github.com/redis/rueidis/rueidisaside v1.0.74
 	github.com/spf13/pflag v1.0.10
 )
 
