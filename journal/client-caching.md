@@ -1,13 +1,52 @@
-# Letting rueidis connect without letting it cache
+# Client-side caching
 
-Baton sends no invalidations, so no client may cache a value. But rueidis and valkey-go send `CLIENT TRACKING ON OPTIN` as they connect, and give up if it fails.
+Libraries that cache reads failed on Baton, because `CLIENT TRACKING` was refused. In Redis one thread sees each read and each write. Here a read goes through
+one gateway, a write through any other, and the node that served either may be gone. A value that stays stale in a cache is a wrong answer.
 
-`OPTIN` tracks nothing until `CLIENT CACHING YES` asks for the next read. The first idea was to accept the one and refuse the other. The source of rueidis 1.0.80
-shows that this is not enough. `DoCache` sends `CLIENT CACHING YES`, `MULTI`, `PTTL`, the read and `EXEC` in one write, never looks at the first reply, and caches
-whatever `EXEC` returns. With a static time to live it sends just the read behind the request, and caches that.
+## Where the table lives
 
-So the refusal also covers what follows: the next read, or each read of the next transaction, which aborts it. Against the real client with default options, plain
-commands worked, and `DoCache` returned "client-side caching is not supported" twice in a row, with no cache hit.
+Only the last of these was built. The others were ruled out by reasoning.
 
-The other honest answer is to serve the read and push an invalidation right behind it. `DoCache` would then work, and always miss. It was not built: it needs push
-messages ordered with replies that wait for a commit, and it would hide from the application that its cache does nothing.
+| Design | Against it |
+|---|---|
+| On the active, as in Redis | It is lost at each failover and move, so every cache would be emptied just when the cluster is weakest. Each read would pay on the node's short way. |
+| In the gateway, which hears every change | It is the simplest, and no read waits. But each worker of each gateway would be sent all the cluster's writes, so adding nodes would not help. `BCAST` with no prefix is this, by its user's choice. |
+| In the gateway, which watches each key that was read | A key's first read on a worker waits one more round trip, and the nodes hold the watched keys, so the table is small: 100,000 keys where Redis has a million. |
+
+A watch is a subscription to the key's events that counts as no subscriber. Those come from the logs, by place, so failovers and moves needed no new code.
+The nodes needed two things, from level 5: the notice `flushed`, since a flush has no key event, and the id and number of the write behind each event.
+
+## The first read of a key
+
+The watch must be at the node before the read runs. To send both on one link, in order, looked free. But a read may share an earlier twin's request, and a
+read across partitions goes by way of its home. `TestAReadThatPassesItsWatchIsCancelled` shows the second. To serve each first read and invalidate it at once
+would make every key miss twice. So the read waits until the node has vouched for the watch, for up to 100 ms, and only after that is served and invalidated.
+A read that waits has the keys behind it in the input watched too. A watch lasts 5 s past its last reader, so the reads of a busy key never wait.
+
+## Order
+
+rueidis ignores an invalidation for a read that is under way. So each stands behind the last reply that was pending when it came, which costs a plain request
+one bit. A transaction's keys count at its `EXEC`. The gateway invalidates a client's own write itself, right behind the reply, since the event may come later.
+It cannot tell whether that write changed anything. After a hidden crash, no push can go among the replies that are repeated, so the null follows them all.
+
+`NOLOOP` cannot be ignored: rueidislock renews its lock at each invalidation, and would never stop. The event may come before the write's answer, so the
+invalidation waits with the write's name, and is dropped if the answer shows that to be the client's own.
+
+## Doubt
+
+A feed that merely hangs loses nothing, but leaves caches stale while others write. So a watched feed asks its node to vouch for it every 2 s, and gives up 2 s later.
+
+The first version sent the null at every doubt. With it, rueidisaside 1.0.74 hung at a handover: its handler for the null sends a `DEL`, from the goroutine
+that would have to read the reply. So keys are invalidated by name wherever the names are known: before a handover, at a close, and at a gap.
+
+The release before this one takes any tracking connection for one that has cached nothing. So a successor says whether it tracks, and otherwise the connection is closed.
+
+## What the tests found
+
+The seeded test keeps caches as rueidis does, through ten kinds of fault, and compares them with the keys. It found that a push could follow the next local reply,
+since those share one buffer. It missed the planted read that does not wait for its watch, in two attempts, and that has a test of its own.
+
+## Before, and on a node
+
+rueidis and valkey-go send `CLIENT TRACKING ON OPTIN` as they connect, and give up if it fails. The first idea was to accept that, and refuse `CLIENT CACHING YES`.
+But `DoCache` never looks at that reply, and caches whatever comes next. So the refusal also covers the next read, or each read of the next transaction.

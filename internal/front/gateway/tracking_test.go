@@ -214,7 +214,7 @@ func TestAGatewayThatIsCutOffEmptiesTheCaches(t *testing.T) {
 	c, prefixed := w.dial().tracks("").says("GET k", "_"), w.dial().tracks("BCAST")
 	w.Cut(w.front, w.active("k"))
 	w.takesAtMost(4100*ms, func() {
-		c.expect(invalidateAll)
+		c.expect(invalidate("k"))
 		prefixed.expect(invalidateAll)
 	})
 	w.HealAll()
@@ -226,8 +226,14 @@ func TestAGatewayThatIsCutOffEmptiesTheCaches(t *testing.T) {
 
 func TestTrackingGoesOnAfterAHandoverOrACrash(t *testing.T) {
 	for name, replace := range map[string]func(*conn){
-		"handover": func(c *conn) { c.goesOnAt(c.w.Gateway, c.w.front, c.w.giveAway()) },
-		"crash":    func(c *conn) { c.crash() },
+		"handover": func(c *conn) {
+			m := c.w.giveAway()
+			if m.CachesNothing {
+				c.expect(invalidate("k"))
+			}
+			c.goesOnAt(c.w.Gateway, c.w.front, m)
+		},
+		"crash": func(c *conn) { c.crash() },
 	} {
 		for _, mode := range []string{"", "BCAST PREFIX k"} {
 			t.Run(name+" "+mode, func(t *testing.T) {
@@ -235,8 +241,11 @@ func TestTrackingGoesOnAfterAHandoverOrACrash(t *testing.T) {
 				c, writer := w.dial().tracks(mode).says("GET k", "_"), w.dialer("k")()
 				writer.says("SET k 1", "+OK")
 				c.expect(invalidate("k")).says("GET k", `$"1"`)
-				replace(c)
-				c.expect(invalidateAll)
+				if replace(c); name == "crash" || mode != "" {
+					c.expect(invalidateAll)
+				} else {
+					c.isToldNothing() // since rueidisaside hangs at a null
+				}
 				w.pass(100 * ms)
 				c.send("GET k").nextReply()
 				writer.says("SET k 2", "+OK")

@@ -21,7 +21,11 @@ var _ = area([]bug{
 		edits: []edit{{"front/hub/hub.go", "case !e.tracks || e.lost ||", "case true || e.lost ||"}},
 	},
 	{
-		name: "moved-cache-gets-no-null", test: "front/gateway.TestNoCacheIsStaleAfterAHiddenCrash", odds: unseen,
-		edits: []edit{{"front/gateway/client/tracking.go", "if m.Tracks && c.account != nil {\n\t\tc.resumeTracking()", "if m.Tracks && c.account != nil {\n\t\tc.startTracking(m.Tracking).lacksPrefixes = m.Tracking.Broadcast"}},
+		name: "crash-keeps-caches", test: "front/gateway.TestNoCacheIsStaleAfterAHiddenCrash", odds: unseen,
+		edits: []edit{{"front/gateway/client/tracking.go", "case m.CachesNothing:", "case !m.Tracking.Broadcast:"}},
+	},
+	{
+		name: "cache-moves-with-its-keys", test: cachesUnderFaults, odds: unseen,
+		edits: []edit{{"front/gateway/client/tracking.go", "c.tracker.reader.CancelAll()\n\treturn true", "c.tracker.reader.End()\n\treturn false"}},
 	},
 })

@@ -133,8 +133,12 @@ func (c *client) moveIfQuiet() {
 	if c.head != nil || c.out.Unsent() > 0 || c.busy && c.pop == nil || c.subscriber != nil && !c.subscriber.Mailbox.Empty() {
 		return
 	}
+	if c.emptiesCache() {
+		return
+	}
 	c.advanceTrail() // which is what a crash on its way would leave of it
 	m := c.moved()
+	m.CachesNothing = c.cachesNothing()
 	if c.pop != nil {
 		m.Input, m.PopWaited = c.pop.remainder(), c.worker.Now.Sub(c.pop.arrived)
 	} else {

@@ -19,8 +19,8 @@ import (
 
 // A connection's part in client-side caching. Package tracking has the rules.
 //
-// What a client tracks does not go with it to another gateway. So after a handover or a crash it gets a null, behind any
-// replies that it is given again.
+// What a client tracks does not go with it to another gateway. So its keys are invalidated before a handover. After a
+// crash it gets a null, behind any replies that it is given again.
 
 const (
 	// A command or transaction with more than maxUses keys is followed by a null instead.
@@ -143,9 +143,27 @@ func (c *client) adoptTracking(m *moving.Moved) {
 	if m.Tracking != nil {
 		c.state.Tracking = *m.Tracking
 	}
-	if m.Tracks && c.account != nil {
+	switch {
+	case !m.Tracks || c.account == nil:
+	case m.CachesNothing:
+		c.startTracking(m.Tracking)
+	default:
 		c.resumeTracking()
 	}
+}
+
+// cachesNothing reports whether a client that is about to move has been told to forget every key.
+func (c *client) cachesNothing() bool {
+	return c.tracks() && !c.state.Tracking.Broadcast && !c.tracker.owesNull && c.tracker.reader.Idle()
+}
+
+// emptiesCache sees to that, and reports whether the move must wait for it.
+func (c *client) emptiesCache() bool {
+	if !c.tracks() || c.state.Tracking.Broadcast || c.tracker.reader.Idle() {
+		return false
+	}
+	c.tracker.reader.CancelAll()
+	return true
 }
 
 // resumeTracking is for a client that has come from another gateway or account.
@@ -169,10 +187,10 @@ func (c *client) trackAsUser() {
 	}
 }
 
-// windDownTracking is for a connection that starts no more commands. It may take long to close, so it is sent a null now.
+// windDownTracking is for a connection that starts no more commands. It may take long to close, so its keys are invalidated now.
 func (c *client) windDownTracking() {
 	if c.tracks() && !c.tracker.reader.Idle() {
-		c.tracker.reader.Flush()
+		c.tracker.reader.CancelAll()
 		c.tracker.reader.End()
 	}
 }

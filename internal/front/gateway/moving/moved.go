@@ -22,9 +22,9 @@ type Moved struct {
 	// Owed says that the reply to a write is still on its way. The rest are the client's fields of the same names.
 	Owed, Doubts, Waited, Failed bool
 
-	// Tracks says that it may have cached something under its Tracking.
-	Tracking *command.Tracking `json:",omitempty"`
-	Tracks   bool              `json:",omitempty"`
+	// Tracks says that it has used its Tracking, and CachesNothing that all which it has read has been invalidated.
+	Tracking              *command.Tracking `json:",omitempty"`
+	Tracks, CachesNothing bool              `json:",omitempty"`
 
 	Topics []MovedTopic
 	Places []MovedPlace

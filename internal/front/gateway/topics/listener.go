@@ -334,7 +334,7 @@ func (l *listener) actOn(from *link.Link, n *pubsub.Notice) (done bool) {
 		l.assure(f, n.Ask)
 	case n.Word == pubsub.Flushed:
 		f.place = later(f.place, n.Place)
-		l.tellMissed(f)
+		l.tellMissed(f, true)
 	default:
 		if n.Word == pubsub.Lost {
 			l.lose(f)

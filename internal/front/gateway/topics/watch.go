@@ -27,7 +27,7 @@ type Watcher interface {
 	// Heard is given a key event.
 	Heard(*pubsub.Notice)
 	// Missed says that keys may have changed with no event, by a flush or in a gap.
-	Missed()
+	Missed(flushed bool)
 	// Assured says that the watch now Covers one more partition.
 	Assured()
 	// Crowded says that a node has too many topics. It reports whether it has ended the watch.
@@ -156,13 +156,13 @@ func (l *listener) doubt(f *feed) {
 	if f.assured != 0 {
 		f.assured = 0
 		l.expect(f)
-		l.tellMissed(f)
+		l.tellMissed(f, false)
 	}
 }
 
-func (l *listener) tellMissed(f *feed) {
+func (l *listener) tellMissed(f *feed, flushed bool) {
 	for _, w := range append(l.watchesOf(inOrder(f.topics)), l.wideWatches...) {
-		w.owner.Missed()
+		w.owner.Missed(flushed)
 	}
 }
 

@@ -6,13 +6,14 @@ import (
 	"example.com/baton/internal/front/resp"
 )
 
-// Past these, a null takes the place of the invalidations that wait for one connection.
-const maxNotes, maxNoteBytes = 4096, 256 << 10
+// Past so many bytes, a null takes the place of the invalidations that wait for one connection. Those of reads may have more,
+// since the table bounds them too. Each counts noteBytes besides its key.
+const maxReadNoteBytes, maxBroadcastNoteBytes, noteBytes = 8 << 20, 256 << 10, 40
 
 // notes is the invalidations that a connection has yet to be sent, oldest first.
 type notes struct {
-	batches      []batch
-	count, bytes int
+	batches []batch
+	bytes   int
 }
 
 // batch is those that stand behind one reply.
@@ -37,10 +38,10 @@ func (r *Reader) lastBatch() *batch {
 func (r *Reader) note(key string, unless write) {
 	switch b, n := r.lastBatch(), (note{key, unless}); {
 	case b.null || len(b.keys) > 0 && b.keys[len(b.keys)-1] == n:
-	case r.count == maxNotes || r.bytes+len(key) > maxNoteBytes:
+	case r.bytes > maxReadNoteBytes || r.bytes > maxBroadcastNoteBytes && (r.broadcast || r.table == nil):
 		r.noteNull() // but the reader stays in its entries, which the caller may be going through
 	default:
-		b.keys, r.count, r.bytes = append(b.keys, n), r.count+1, r.bytes+len(key)
+		b.keys, r.bytes = append(b.keys, n), r.bytes+noteBytes+len(key)
 	}
 }
 
@@ -52,9 +53,9 @@ func (r *Reader) noteNull() {
 
 func (n *notes) empty(b *batch) {
 	for _, k := range b.keys {
-		n.bytes -= len(k.key)
+		n.bytes -= noteBytes + len(k.key)
 	}
-	b.keys, n.count = nil, n.count-len(b.keys)
+	b.keys = nil
 }
 
 // Pass says that a marked reply is in the output. It accepts a nil reader.

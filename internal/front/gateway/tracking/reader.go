@@ -80,10 +80,26 @@ func (r *Reader) leave(e *entry) {
 	}
 }
 
-// leaveAll keeps the order of a Go map out of the table's lists.
+// entries keeps the order of a Go map out of what the table does.
+func (r *Reader) entries() []*entry {
+	return slices.SortedFunc(maps.Keys(r.places), func(a, b *entry) int { return a.topic.Compare(b.topic) })
+}
+
 func (r *Reader) leaveAll() {
-	for _, e := range slices.SortedFunc(maps.Keys(r.places), func(a, b *entry) int { return a.topic.Compare(b.topic) }) {
+	for _, e := range r.entries() {
 		r.leave(e)
+	}
+}
+
+// CancelAll has the client forget all that it tracks.
+func (r *Reader) CancelAll() {
+	if r.broadcast {
+		r.Flush()
+		return
+	}
+	for _, e := range r.entries() {
+		r.leave(e)
+		r.note(e.name, write{})
 	}
 }
 

@@ -5,7 +5,8 @@
 //
 //  1. A read is remembered only if the watch covers its key as it starts. Otherwise it is cancelled at once.
 //  2. An invalidation stands behind the replies of all the commands that had started when it came (notes.go).
-//  3. Whoever may have missed one gets the null that empties its cache.
+//  3. Whoever may have missed one is told to forget all that it could be about. That is done by name where the names are
+//     known, since some libraries fail at the null that empties a cache.
 //
 // An invalidation too many costs only a read, so that is how every limit is kept. journal/client-caching.md has the other designs.
 package tracking
@@ -194,7 +195,10 @@ func (e *entry) Heard(n *pubsub.Notice) {
 }
 
 // Missed implements topics.Watcher.
-func (e *entry) Missed() {
+func (e *entry) Missed(flushed bool) {
+	if !flushed && !e.isPrefix() {
+		e.cancel()
+	}
 	for i := len(e.readers) - 1; i >= 0; i-- {
 		e.readers[i].Flush()
 	}
@@ -203,7 +207,7 @@ func (e *entry) Missed() {
 // Assured implements topics.Watcher. The readers of a prefix may have cached its keys through other connections meanwhile.
 func (e *entry) Assured() {
 	if e.isPrefix() {
-		e.Missed()
+		e.Missed(false)
 	}
 	t := e.table
 	for _, task := range t.waiting {
