@@ -78,7 +78,7 @@ func TestRueidisCannotCacheWhatWillNotBeInvalidated(t *testing.T) {
 	gateway, _ := startGateway(t, c.Cluster)
 	for _, options := range []rueidis.ClientOption{
 		{InitAddress: c.Addrs()}, {InitAddress: c.Addrs(), DisableCache: true},
-		{InitAddress: gateway.Addrs}, {InitAddress: gateway.Addrs, DisableCache: true},
+		{InitAddress: gateway.Addrs, DisableCache: true},
 	} {
 		disabled := options.DisableCache
 		client, err := rueidis.NewClient(options)

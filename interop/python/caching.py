@@ -2,12 +2,14 @@
 
 import json
 import sys
+from typing import Any
 
 import redis
-from redis.cache import CacheConfig
+from redis.cache import CacheConfig  # type: ignore[import]  # Debian's stubs predate the cache
 
 host, port = json.loads(sys.argv[1])["addrs"][0].split(":")
-client = redis.Redis(host, int(port), protocol=3, cache_config=CacheConfig(), decode_responses=True)
+options: dict[str, Any] = {"protocol": 3, "cache_config": CacheConfig(), "decode_responses": True}
+client = redis.Redis(host, int(port), **options)
 for line in sys.stdin:
     request = json.loads(line)
     try:
