@@ -13,7 +13,7 @@ The [stricter first searches](stream-guided-checking.md) went the same way, and 
 | Option | Verdict |
 |---|---|
 | More rules that take orders away from Porcupine | That had been done five times, each for one record. None changes the way in which it backs up. |
-| Let the simulator tell the true order | Not built. It needs a hook in the product's log, and does nothing for runs on real processes. It is the next step if scouts fall short. |
+| Let the simulator tell the true order | Not built then. It needs a hook in the product's log, and does nothing for runs on real processes. [It came later](hints.md), when scouts fell short. |
 | **A search of our own, whose result is replayed** | Chosen. It may use any guess, since `search.accepts` checks the order against the unchanged model and the calls' times. |
 
 Only Porcupine's full search refuses a history, and no verdict still fails. Scouts get a tenth of the time first, and all of it again if Porcupine runs out. The rationed searches are gone.

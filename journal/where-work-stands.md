@@ -2,10 +2,6 @@
 
 Delete each line when it is done.
 
-## CI fails
-
-- **Mend this first:** the checker has [no verdict on `sweeps` 184](bugs/open-no-verdict-on-sweeps-184.md), in the planted bugs' control. That run stopped there, so later seeds may fail too.
-
 ## Losses and wrong answers, which come before more speed work
 
 - The order of messages that broke once with rarer ticks was not found again in 2,250 seeds.
@@ -16,7 +12,7 @@ About one simulated seed in 300 fails, and any change of timing deals the seeds 
 
 - `P8 answered`, if a transaction has [waited over 0.7 s](bugs/a-wait-left-no-time-for-a-failover.md) for its keys when a node is starved. No seed has shown that yet.
 - `P8 answered` [at level 4 with very slow saves](rivals-and-faults.md#what-is-left) (`transactions` 40075 at d1668f9f).
-- The checker's [search](scouts.md) is still exponential at worst.
+- The checker's [search](scouts.md) is still exponential at worst. Runs on real processes have no [hints](hints.md).
 - `baton-faults run --seed 1` gave `UNAVAILABLE` to three `MGET`s once, on shared cores. `--sweeps --mixed v0.4.0` can fail on that release's own bugs.
 
 ## Checks that are owed
@@ -24,7 +20,7 @@ About one simulated seed in 300 fails, and any change of timing deals the seeds 
 - 10,000 new seeds; a [check of all promises](promises-under-faults.md) at a high rate, with gateway faults, on the short ways, early reads and beats. Its long pipelines of contended transactions passed 40 s on starved cores, which needs one quiet run.
 - A new tester for the pulse, the piles, the direct clients' short way, the script cache, and the removal of level 3. TLS on the gateway's short way has no test.
 - No second reader yet: the slower sync at the end of `TestAReadWaitsForAWriteThatBeganInAnotherSlot`; `check/outages.go`; `strandedLoan`'s seed node; the plant `write-passes-reads`, which turns an invariant off; the two plants of sheaves that became `rare`; the optional first end in `TestEndsRollbacksAndSnapshotsReachTheClient`. `check/turns.go` is wider than its cause.
-- Nor have these changes to the simulator and checker had one: which seeds get beats, the general way, level 4 or large values; the fault of starvation in the lists; `level_test.go`; `workload/messages.go`; the scouts, which give a group up to 2.1 timeouts in all; and the planted bugs' widening search.
+- Nor have these changes to the simulator and checker had one: which seeds get beats, the general way, level 4 or large values; the fault of starvation in the lists; `level_test.go`; `workload/messages.go`; the scouts, which give a group up to 2.1 timeouts in all; their hints; and the planted bugs' widening search.
 - `e2e/testdata/format-5.zip` predates shared loans and floors, and `packaging/baton.pgo` predates the short ways. Write both again.
 
 ## Speed
