@@ -48,10 +48,24 @@ The simulator's summary counts the uses. At 60a3f141 there was none in 630 fresh
 In the scratch build, before the second cure, it excused 3 seeds of the 4 that had failed at level 4, and the fourth had been reshuffled.
 After that fix, 615 more seeds had 867 faults and 380,000 calls in their calms, and 11 transactions were excused. Four of those were in the seed below.
 
-## What is left
+## A world that was overloaded
 
-**One seed in those 615 still fails:** `transactions` 40075, on d1668f9f with a lead of a minute. It is at level 4, and has large values. Its saves take 0.1 to 0.4 s, so the line for the rushed keys is about a second long with no fault.
-Two short splits then cost more than the rest of the timeout. Two of its refused transactions fall outside the excuse, and a `DEL` that ran in parts, late behind a refused `MGET`, got `UNKNOWN`. No answer was wrong, and no stuck loan was seen. Why its saves are so slow was not traced.
+**One seed in those 615 still failed:** `transactions` 40075, on d1668f9f with a lead of a minute. It is at level 4, and has large values. Its saves take 0.1 to 0.4 s, so the line for the rushed keys is about a second long with no fault.
+Two short splits then cost more than the rest of the timeout. Two of its refused transactions fall outside the excuse, and a `DEL` that ran in parts, late behind a refused `MGET`, got `UNKNOWN`. No answer was wrong, and no stuck loan was seen.
+
+That seed had drawn sockets of 2 KiB, and threads that lose their core for up to 8 ms at a fifth of their locks and calls. A large value needs dozens of rounds at both ends of each link. A scratch build gave every seed those two and large values, and a calm of six faults, at both levels:
+
+| World | Seeds that failed |
+|---|--:|
+| All three | 32 of 80 |
+| **All three, and no fault in the calm** | 9 of 32 |
+| Preemptions a quarter as often | 1 of 32 |
+| Preemptions of up to 1 ms | 0 of 32 |
+| Sockets of 256 KiB | 0 of 32 |
+| No large values (`sweeps`) | 0 of 80 |
+
+So the level was not the cause. The test was wrong: a calm is of a healthy cluster, and this one was overloaded with no fault, where the manual allows refusals. Such a seed keeps its storm, and its preemptions then shorten to 1 ms. No rule has changed.
+One of the 80 also broke `P5 progress`, as its consumers did not drain in time.
 
 ## Two things that the excuse left out
 

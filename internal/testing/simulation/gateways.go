@@ -195,6 +195,10 @@ func refill(c *cluster, s *server) {
 
 // keepCalm strikes a healthy cluster with one fault at a time, and tells the checker that no client of a gateway may notice.
 func (c *cluster) keepCalm() error {
+	// Tiny sockets and long preemptions together leave links too slow for large values, which is an overload and no health.
+	if c.shape.bulky && c.world.SocketBytes == tinySocketBytes {
+		c.world.MaxPreempt = min(c.world.MaxPreempt, time.Millisecond)
+	}
 	if c.shape.gateway.Timeout < gateway.DefaultTimeout || c.dataLost {
 		return nil
 	}
