@@ -17,6 +17,6 @@
 
 **Tests.** `TestATransactionThatHasWaitedIsNotInDoubtWhenANodeIsThenStarved` failed before, and passes under 40 seeds. `TestATransactionThatIsSentIntoAnOutageIsAnsweredAtItsTimeout`.
 
-**The checker.** `P8 prompt` allows that tenth to a transaction or bundle across slots that writes, and to nothing else (`TestOnlyACrossingThatWritesMayBeATenthLate`). The rule for a calm is as it was.
+**The checker.** `P8 prompt` allows that tenth to a transaction or bundle across slots that writes or watches, and to nothing else (`TestOnlyACrossingThatWritesMayBeATenthLate`). The rule for a calm is as it was.
 
 **What is left.** A wait of over 0.7 s, and then a starved node, still ends in doubt. No gateway can prevent that within its clients' timeouts, so P8 now names it. A calm that meets it still fails.

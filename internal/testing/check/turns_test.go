@@ -76,12 +76,13 @@ func TestOnlyACrossingThatWritesMayBeATenthLate(t *testing.T) {
 		passes bool
 	}{
 		"it writes":       {across(1, 3000, 1100, "SET a <1/0>, GET b", unavailable), true},
+		"it watches":      {across(3, 3000, 1100, "GET a, GET b", unavailable), true},
 		"it is bare":      {alone(1, 3000, 1100, "DEL a b", unavailable), true},
 		"it is later":     {across(1, 3000, 1200, "SET a <1/0>, GET b", unavailable), false},
 		"it only reads":   {across(1, 3000, 1100, "GET a, GET b", unavailable), false},
 		"it has one slot": {across(1, 3000, 1100, "DEL b, GET {b}2", unavailable), false},
 	} {
-		report := check.Check(twoStreams("", listsFaults, alone(2, 100, 10, "GET a", nil), c.call), check.Options{})
+		report := check.Check(twoStreams("", listsFaults, alone(2, 100, 10, "GET a", nil), alone(3, 2900, 10, "WATCH a", "OK"), c.call), check.Options{})
 		late := slices.ContainsFunc(report.Violations, func(v *check.Violation) bool { return v.Rule == check.RulePrompt })
 		if late == c.passes || c.passes && !report.OK() {
 			t.Errorf("%s:\n%v", name, report.String())
