@@ -10,6 +10,7 @@ Delete each line when it is done.
 
 About one simulated seed in 300 fails, and any change of timing deals the seeds anew. The planted bugs' control runs several hundred, mostly for `count-passes-a-loan`, `journal-never-syncs`, `refill-undoes-the-tail` and `recovers-from-the-shortest-log`.
 
+- A few [scripted tests](bugs/tests-that-held-under-one-seed.md) fail under some other seeds of their worlds.
 - `P8 answered`, if a transaction has [waited over 0.7 s](bugs/a-wait-left-no-time-for-a-failover.md) for its keys when a node is starved. No seed has shown that yet.
 - The checker's [search](scouts.md) is still exponential at worst. Runs on real processes have no [hints](hints.md).
 - `baton-faults run --seed 1` gave `UNAVAILABLE` to three `MGET`s once, on shared cores. `--sweeps --mixed v0.4.0` can fail on that release's own bugs.

@@ -21,7 +21,7 @@ func TestACountThatWaitsForALoanShutsNobodyOut(t *testing.T) {
 func TestAReadOfALentKeyDoesNotKeepOthersFromGettingAnID(t *testing.T) {
 	t.Parallel()
 	w := strandedLoan(t)
-	w.restartGateway("n8:7000")
+	w.restartGateway(w.config.Nodes...)
 	c := w.dial().says("GET {a}free", `$"1"`)
 	w.dial().blocks("GET {a}0")
 	w.takesAtMost(200*ms, func() { c.says("INCR {a}free", ":2") })

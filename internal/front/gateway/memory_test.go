@@ -97,12 +97,11 @@ func TestOpenLoansDoNotCountOnTheSameRoom(t *testing.T) {
 			w.leaveRoom(full, fit*valueBytes)
 			before := w.keyBytes(full)
 			w.lend() // so every loan is made before any is returned
-			var conns []*conn
-			for i := range clients {
-				conns = append(conns, w.dial().send(strings.Split(strings.Replace(request, "KEY", w.beside(fmt.Sprint(i)), 1), ";")...))
+			send := func(i int) *conn {
+				return w.dial().send(strings.Split(strings.Replace(request, "KEY", w.beside(fmt.Sprint(i)), 1), ";")...)
 			}
 			done := 0
-			for _, c := range conns {
+			count := func(c *conn) {
 				for range strings.Count(request, ";") {
 					c.next()
 				}
@@ -111,6 +110,21 @@ func TestOpenLoansDoNotCountOnTheSameRoom(t *testing.T) {
 				} else if !strings.HasPrefix(reply, "-OOM") {
 					t.Errorf("got %s", reply)
 				}
+			}
+			var conns []*conn
+			for i := range clients {
+				conns = append(conns, send(i))
+			}
+			for _, c := range conns {
+				count(c)
+			}
+			if done == 0 {
+				t.Error("all were refused")
+			}
+			// One that is under way also takes room as its home's debt, so the burst may have left some.
+			for i := 0; i < fit && done < fit-1; i++ {
+				w.pass(time.Second)
+				count(send(clients + i))
 			}
 			if w.pass(time.Second); done < fit-1 || done > fit+1 || w.keyBytes(full)-before > (fit+2)*valueBytes {
 				t.Errorf("%d values were written where %d fit, in %d bytes", done, fit, w.keyBytes(full)-before)

@@ -11,6 +11,7 @@ import (
 // expectShort runs a write and a read, and checks how many of them take the short way.
 func (c *conn) expectShort(w *world, want uint64) {
 	w.t.Helper()
+	w.ShortIO = 0 // a command that arrives in pieces takes the general way
 	before := w.Traffic().Short
 	c.says("SET cart:1 full", "+OK", "GET cart:1", `$"full"`)
 	if got := w.Traffic().Short - before; got != want {

@@ -61,6 +61,7 @@ func (c *conn) crash() *conn {
 	w := c.w
 	w.t.Helper()
 	w.front.Process().Kill()
+	w.ResetOnHeal = 1 // so none that a cut has held up arrives as well
 	k, config := w.config.Keeper.(*keeper), w.config
 	remains := k.Remains(0, k.read, k.written)
 	if remains == nil {
