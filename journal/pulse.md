@@ -72,7 +72,10 @@ Four nodes ran flat out for 15 s, some in control groups with a tenth of a core 
 | All four | 0 | 0 | 4.3–4.7 | 5.4–5.6 |
 | One | 36–77 | 0 | 46–59 | **8–9** |
 
-So a lone node that keeps using up its quota now sets the cluster's pace, where it used to lose its roles again and again.
+So a lone node that kept using up its quota set the cluster's pace, where it used to lose its roles again and again.
+
+Its pauses are therefore excused for only 5 s in a row, and not at all within ten minutes of its being slow. Then it is a slow node like any other: it is never taken for down, and its peers are the yardstick, so a cluster that is throttled as a whole moves nothing.
+In the simulator, a node that is stopped for 90 ms in each 100 whenever it has a role had roles for 5.7, 0.7, 0.7 and 0.7 s of 50, against all 50. No write failed, and the slowest took 92 ms. The table above has not been run again.
 
 ## Costs
 

@@ -242,3 +242,41 @@ func TestANodeUnderAQuotaKeepsItsRoles(t *testing.T) {
 		})
 	}
 }
+
+// The victim's quota is enough for all but its roles, so each chance that it gets slows every write again.
+// It is kept out for 2, 8 and then 30 s, like any slow node.
+func TestANodeThatKeepsUsingUpItsQuotaGivesUpItsRolesAndSeldomGetsThemBack(t *testing.T) {
+	f := newFleet(t, 4, 8, func(i int, cfg *node.Config) {
+		if i == 0 {
+			cfg.Throttle = 200 * ms
+		}
+	})
+	f.await("formed", time.Minute, 100*ms, func(s *admin.Status) bool { return s.Settled })
+	victim := f.nodes[0]
+	failures, longest := f.writers(victim)
+	var chances []time.Duration
+	for period, had := 0, false; period < 500; period++ {
+		has := !f.dropped(victim)
+		if has && !had {
+			chances = append(chances, 0)
+		}
+		if had = has; has {
+			chances[len(chances)-1] += 100 * ms
+			victim.process.Pause()
+		}
+		f.run(90 * ms)
+		victim.process.Resume()
+		f.run(10 * ms)
+		if slices.ContainsFunc(f.nodes[1].Map().Nodes, func(n *partmap.Node) bool { return n.Down || n.Shunned && n.ID != victim.Self() }) {
+			t.Fatal("a node is down, or another is shunned")
+		}
+	}
+	t.Logf("in 50 s it had roles for %v, and the slowest write took %v", chances, *longest)
+	if chances[0] > 7*time.Second || len(chances) > 4 || slices.ContainsFunc(chances[1:], func(d time.Duration) bool { return d > 2*time.Second }) {
+		t.Error("that is too long or too often")
+	}
+	if len(*failures) > 0 {
+		t.Errorf("writes got %q", *failures)
+	}
+	f.await("whole again", 40*time.Second, 100*ms, func(s *admin.Status) bool { return s.Healthy })
+}
