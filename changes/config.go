@@ -29,8 +29,10 @@ type Config struct {
 	CurrentTLS func() *tls.Config
 	// CurrentPassword, if set, likewise replaces Password.
 	CurrentPassword func() string
+	// Peers holds some nodes of the standby in a second region, to follow it once it has been promoted.
+	Peers []string
 	// Cluster, if set, is the id of the only cluster to follow. Otherwise that is the one that Addrs
-	// agree on, and later a restore that replaces it.
+	// agree on, and later a restore or a standby that replaces it.
 	Cluster string
 
 	// Databases lists the databases to follow. Empty means only database 0.

@@ -27,7 +27,7 @@ type cluster struct {
 func discover(ctx context.Context, cfg *Config, pin *client.Pin) (cluster, error) {
 	asking, cancel := context.WithCancel(ctx)
 	defer cancel()
-	seeds := pin.Addrs()
+	seeds := append(pin.Addrs(), pin.Peers()...)
 	type result struct {
 		cluster
 		err error
@@ -147,15 +147,20 @@ func (r *router) identify(ctx context.Context, c *client.Conn, addr string) erro
 		r.membersAt = int(p)
 		r.changed.Broadcast()
 	}
-	if now := r.pin.Identity(); now != before && before.Cluster != "" {
-		r.cfg.Logger.Warn("going over to a restore, which has replaced the cluster", "cluster", now.Cluster)
+	if now := r.pin.Identity(); now.Cluster != before.Cluster && before.Cluster != "" {
+		if now.Pair != "" {
+			r.cfg.Logger.Warn("going over to the standby, which has been promoted", "cluster", now.Cluster)
+			r.feeds.keep(r.pin)
+		} else {
+			r.cfg.Logger.Warn("going over to a restore, which has replaced the cluster", "cluster", now.Cluster)
+		}
 		r.leaveCluster()
 		return errRestored
 	}
 	return err
 }
 
-var errRestored = errors.New("a restore has replaced the cluster")
+var errRestored = errors.New("a restore or a standby has replaced the cluster")
 
 // refuse reports another cluster. If that is a restore, the own one gets the chance to show that it lives: feeds are quiet either way.
 func (r *router) refuse(wrong *client.WrongClusterError) {

@@ -106,6 +106,7 @@ func connect(ctx context.Context, cfg Config) (*router, error) {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
 	pin := client.NewPin(cfg.Addrs...)
+	pin.SetPeers(cfg.Peers...)
 	pin.Choose(client.Identity{Cluster: cfg.Cluster})
 	found, err := discover(ctx, &cfg, pin)
 	if err != nil {
@@ -122,6 +123,9 @@ func connect(ctx context.Context, cfg Config) (*router, error) {
 	r.learn(found.whole)
 	r.locked(r.sweep)
 	r.every(tick, r.sweep)
+	if len(cfg.Peers) > 0 {
+		r.workers.Go(r.watchPeers)
+	}
 	return r, nil
 }
 

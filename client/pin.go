@@ -22,6 +22,10 @@ const (
 type Identity struct {
 	Cluster string // a restore has a new one
 	History string // a restore keeps it
+	// These are zero unless the cluster has been a standby, or has been replaced by one.
+	Pair  string // the first primary's id
+	Reign int64  // the number of promotions since
+	Idle  bool   // it is no primary
 }
 
 // IdentityOf reads it from a reply of CLUSTER IDENTITY, CLUSTER ACTIVES or CHANGES.INFO.
@@ -29,11 +33,14 @@ func IdentityOf(reply any) (id Identity) {
 	f := FieldsOf(reply)
 	if id.Cluster, _ = f.Value("cluster").(string); id.Cluster != "" {
 		id.History, _ = f.Value("history").(string)
+		id.Pair, _ = f.Value("pair").(string)
+		id.Reign, _ = f.Value("reign").(int64)
+		id.Idle = id.Pair != "" && f.Value("mode") != "primary"
 	}
 	return id
 }
 
-// Identify asks which cluster the node is in. The answer holds for as long as the connection lasts.
+// Identify asks which cluster the node is in. The id and history hold for as long as the connection lasts.
 func (c *Conn) Identify(ctx context.Context) (Identity, error) {
 	reply, err := c.Call(ctx, "CLUSTER", "IDENTITY")
 	return IdentityOf(reply), err
@@ -50,7 +57,7 @@ type WrongClusterError struct {
 
 // Restore reports whether the other cluster has the same history.
 func (e *WrongClusterError) Restore() bool {
-	return e.Want.History != "" && e.Got.History == e.Want.History
+	return e.Want.History != "" && e.Got.History == e.Want.History && !e.Got.Idle
 }
 
 func (e *WrongClusterError) Error() string {
@@ -82,6 +89,7 @@ func (e MixedSeedsError) Error() string {
 // concurrent use.
 type Pin struct {
 	seeds, nodes []string
+	peers        []string // see SetPeers
 	own          Identity
 	// others has what each address last led to, unless that was the own cluster. Zero means that it did not answer.
 	others map[string]Identity
@@ -131,22 +139,31 @@ func (p *Pin) Heard() { p.since = time.Time{} }
 
 // Missed notes that an address has failed to answer.
 func (p *Pin) Missed(addr string) {
-	if p.Knows(addr) {
+	if p.Knows(addr) || p.isPeer(addr) {
 		p.others[addr] = Identity{}
 	}
 }
 
-// Admit returns nil if the node at addr may be used. If that changes the Pin's Identity, close the older connections and
-// read the whole map. Its errors are ErrUndecided, a MixedSeedsError and a *WrongClusterError.
+// Admit returns nil if the node at addr may be used. If that changes the Pin's Cluster, close the older connections and
+// read the whole map. Its errors are ErrUndecided, ErrNotPrimary, a MixedSeedsError and a *WrongClusterError.
 func (p *Pin) Admit(addr string, id Identity, now time.Time) error {
 	if id.Cluster == p.own.Cluster {
+		if id.Pair != "" { // which Choose may not have been told
+			p.own.Pair, p.own.Reign = id.Pair, max(p.own.Reign, id.Reign)
+			p.turnTo(addr)
+		}
 		delete(p.others, addr)
 		p.Heard()
 		return nil
 	}
-	p.others[addr] = id
-	if p.own.Cluster == "" {
-		return p.decide(id, now)
+	switch p.others[addr] = id; {
+	case p.own.Cluster == "":
+		return p.begin(addr, id, now)
+	case id.outdates(p.own) && !id.Idle:
+		p.goOver(addr, id)
+		return nil
+	case id.pairedWith(p.own):
+		return ErrNotPrimary
 	}
 	wrong := &WrongClusterError{addr, id, p.own}
 	if !wrong.Restore() || p.waited(now) < restorePatience || !p.mostLeadTo(id, p.seeds) && !p.mostLeadTo(id, p.nodes) {

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-var own, restored, foreign = Identity{"own", "h"}, Identity{"restored", "h"}, Identity{"foreign", "other"}
+var own, restored, foreign = Identity{Cluster: "own", History: "h"}, Identity{Cluster: "restored", History: "h"}, Identity{Cluster: "foreign", History: "other"}
 
 func TestSeedsMustAgreeAtTheStart(t *testing.T) {
 	now := time.Now()

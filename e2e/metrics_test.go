@@ -56,6 +56,10 @@ func TestAlertsAndDocsNameTheMetricsThatExist(t *testing.T) {
 		return metricSum(t, archived.Cluster, `baton_database_memory_limit_bytes{database="3"}`) == 64<<20
 	})
 	metrics += scrape(t, archived.Node(0))
+	pair := newRegions(t, testcluster.Options{Nodes: 1, Partitions: 1})
+	pair.ship(pair.east, pair.west)
+	awaitMark(pair.west)
+	metrics += scrape(t, pair.west.cluster.Node(0))
 	ofGateways := scrape(t, succeeds(archived.StartGateway(t.Context()))(t).Node)
 	rules, docs := string(succeeds(os.ReadFile("../packaging/alerts.yaml"))(t)), string(succeeds(os.ReadFile("../docs/monitoring.md"))(t))
 	for _, used := range regexp.MustCompile(`(baton_\w+)(?:\{(\w+="\w+")\})?`).FindAllStringSubmatch(rules+docs, -1) {

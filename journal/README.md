@@ -116,6 +116,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [archive](archive.md): A chain of marks in a folder or a bucket, with no locks
 - [closed-restores](closed-restores.md): Keeping transactions across partitions whole in a restore, and naming those that a recovery tears
 - [marks](marks.md): Naming one moment of all partitions without clocks, for a backup
+- [standby](standby.md): A second region, whose logs are the primary's up to a mark
 - [restoring-to-a-moment](restoring-to-a-moment.md): Bringing a backup forward with the history since
 
 ## A node's memory and time

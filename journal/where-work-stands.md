@@ -49,6 +49,8 @@ About one simulated seed in 300 fails, and any change of timing deals the seeds 
 
 ## Features
 
-Not begun: the standby, eviction, the audit trail, a slow log that names the slow replica, and the cut of the manual. The dashboard's queries are tested, but it has not been opened in Grafana.
+Not begun: eviction, the audit trail, a slow log that names the slow replica, and the cut of the manual. The dashboard's queries are tested, but it has not been opened in Grafana.
 
 [Client-side caching](client-caching.md) has had no tester, no load, and no run over TLS or on a crowded node. `INFO` lacks its fields, and `PUBSUB NUMPAT` counts its prefixes. A slow connection that follows two handovers to a gateway of v0.4.1 is not closed, so its cache goes stale.
+
+[The standby](standby.md#what-is-left) has no `switchover`, no `rejoin`, and no short rollbacks for names. It has had no tester, and no run in the simulator or between real regions.

@@ -82,6 +82,11 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "The newest mark of {{ $labels.archive }} is {{ $value | humanizeDuration }} old."}
+      - alert: BatonStandbyBehind
+        expr: min by (job) (baton_standby_mark_age_seconds) > 30
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The standby's mark is {{ $value | humanizeDuration }} old. It has none if that is infinite."}
       - alert: BatonUnreadHistoryNearLimit
         expr: baton_history_unread_bytes / baton_history_unread_limit_bytes > 0.5
         for: 1m

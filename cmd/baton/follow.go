@@ -11,6 +11,7 @@ import (
 	"example.com/baton/changes"
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cli/follow"
+	"example.com/baton/internal/cli/settings"
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/storage/history"
 )
@@ -62,6 +63,7 @@ Only its own user may write there, and Redis must be empty, or sealed by an impo
 	flags.BoolVar(&opts.Resync, "resync", false, "follow every rollback with a snapshot, for a sink that cannot undo")
 	flags.BoolVar(&opts.Transactions, "transactions", false, "name the transaction across partitions that each change belongs to, if any")
 	flags.DurationVar(&opts.StallLimit, "stall-limit", changes.DefaultStallLimit, "with --name, give up the partitions after this long without progress")
+	flags.Var((*settings.Addrs)(&opts.Peers), "peer", "client addresses of some of the standby's nodes, to follow a promotion")
 	sink := addSinkFlags(flags)
 	conn := addConnectionFlags(flags)
 	cmd.RunE = func(cmd *cobra.Command, program []string) (err error) {

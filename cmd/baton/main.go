@@ -60,6 +60,7 @@ follow each partition's changes in order.`,
 	addGroup(root, "Operating:", newDrainCommand(), newUndrainCommand(), newRemoveCommand(), newMoveCommand(), newRebalanceCommand(), newCopiesCommand(), newLimitCommand(),
 		newRecoverCommand(), newOrphansCommand(), newScrubCommand(), newUpgradeCommand())
 	addGroup(root, "Backing up:", newArchiveCommand(), newBackupCommand(), newRestoreCommand())
+	addGroup(root, "A second region:", newStandbyCommand(), newPromoteCommand(), newLostCommand())
 	addGroup(root, "Moving in:", newImportCommand())
 	root.AddCommand(newBenchCommand(), newVersionCommand())
 	useDecimal(root)

@@ -72,3 +72,14 @@ tests:
           - exp_labels: {job: baton, database: "3", severity: warning}
             exp_annotations: {summary: "Database 3 uses 90% of its limit."}
       - {eval_time: 10m, alertname: BatonWritesInDoubt}
+  # A standby follows, and at 2m starts to load.
+  - interval: 30s
+    input_series:
+      - {series: 'baton_standby_mark_age_seconds{job="west",instance="w"}', values: 0.5x3 Inf Inf Inf Inf}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: BatonStandbyBehind}
+      - eval_time: 3m
+        alertname: BatonStandbyBehind
+        exp_alerts:
+          - exp_labels: {job: west, severity: warning}
+            exp_annotations: {summary: "The standby's mark is +Inf old. It has none if that is infinite."}

@@ -60,7 +60,7 @@ func (m *member) saveClaim(c peer.Claim, saved func()) {
 
 func sameDirectory(a, b *partmap.Map) bool {
 	sameNode := func(a, b *partmap.Node) bool { return a.PeerAddr == b.PeerAddr && a.Voter == b.Voter }
-	return a.Settings == b.Settings && a.Level() == b.Level() && slices.EqualFunc(a.Nodes, b.Nodes, sameNode)
+	return a.Settings == b.Settings && a.Level() == b.Level() && a.Part().Mode == b.Part().Mode && slices.EqualFunc(a.Nodes, b.Nodes, sameNode)
 }
 
 // saveAddresses writes the identity file if that, the settings, the voters or any address have changed.

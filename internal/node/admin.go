@@ -28,6 +28,8 @@ func (n *Node) Admin(q admin.Request) (any, error) {
 		return &self, nil
 	case q.Op == admin.OpInit:
 		return nil, n.create(q.Init)
+	case q.Op == admin.OpUsers:
+		return n.userDigests(q.Pairing)
 	case q.Op == admin.OpJoin:
 		n.seeds.Store(&q.Seeds)
 		return nil, nil
@@ -60,6 +62,13 @@ func (n *Node) Admin(q admin.Request) (any, error) {
 		return m.observer.pasts.get(m.host, m.past), nil
 	case admin.OpLog:
 		return m.failoverLog(q.Partition)
+	case admin.OpStandbyInit:
+		view := m.view.Load()
+		return &admin.StandbyInit{Pair: view.Part().Pair.String(), Number: view.Part().Number, Seed: view.Seed}, nil
+	case admin.OpMark:
+		if q.Pairing != nil {
+			q.Pairing.ArrivedMs = m.ClockMs(m.host.Now())
+		}
 	case admin.OpRecover:
 		if q.ToolLevel == format.Level3 { // it may not look for torn transactions
 			return nil, errors.New("this baton program is too old for a recovery: use the nodes' release")
@@ -78,6 +87,9 @@ func (n *Node) Admin(q admin.Request) (any, error) {
 			break
 		}
 		m.host.Sleep(5 * time.Millisecond)
+	}
+	if q.Pairing != nil {
+		return m.describeReign(m.view.Load().Reign), nil
 	}
 	return r.Moves, nil
 }
@@ -106,7 +118,7 @@ func (m *member) failoverLog(p int) ([]admin.Branch, error) {
 	}
 	branches := []admin.Branch{}
 	for _, b := range r.Censuses[0].Log {
-		branch := admin.Branch{ID: b.ID.String(), Epoch: uint32(b.ID.Epoch()), Seq: uint64(b.Seq)}
+		branch := admin.Branch{ID: b.ID.String(), Epoch: uint32(b.ID.Epoch()), Seq: uint64(b.Seq), Index: uint64(b.Index)}
 		if id := (record.FailoverLog{b}).LastRecovery(); id != 0 {
 			branch.Recovery = id.String()
 		}

@@ -44,7 +44,7 @@ func (n *Node) create(q *admin.Init) error {
 		Cluster: partmap.ID(n.host.Random() | 1), History: partmap.ID(n.host.Random() | 1), Seed: n.host.Random(),
 		Partitions: q.Partitions, Copies: q.Copies, MinCopies: q.MinCopies, Goal: goal, Founders: q.Nodes, RestoredEpoch: record.Epoch(q.Epoch),
 	}
-	if q.History != "" {
+	if q.History != "" && q.Standby == nil {
 		history, err := strconv.ParseUint(q.History, 16, 64)
 		backup, badBackup := strconv.ParseUint(q.Backup, 16, 64)
 		if err != nil || badBackup != nil || q.Epoch == 0 {
@@ -55,6 +55,11 @@ func (n *Node) create(q *admin.Init) error {
 	}
 	m := partmap.New(s, n.cfg.Profile, n.boot)
 	m.BeginAt(cmp.Or(q.Level, format.Latest))
+	if q.Standby != nil {
+		if err := standBy(m, q); err != nil {
+			return err
+		}
+	}
 	if len(q.Bytes) > m.AllPartitions() || slices.ContainsFunc(q.Bytes, func(bytes int64) bool { return bytes < 0 || bytes > 1<<44 }) {
 		return errors.New("the sizes of the backup's partitions are out of range")
 	}

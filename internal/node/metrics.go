@@ -164,6 +164,7 @@ func (m *member) collectRoles(e emitter) {
 	gauge(e, "peer_slack_seconds", "What slow round trips add to the failure timeout.", m.agent.Slack().Seconds())
 	gauge(e, "clock_offset_seconds", "How far this node's wall clock is ahead of the cluster's time of day.", m.clockOffset().Seconds())
 	gauge(e, "clock_skew_seconds", "How far the clock by which deadlines are kept is ahead of the time of day.", float64(view.SkewMs)/1000)
+	m.collectReign(e, view)
 	gauge(e, "has_controller", "1 if this node knows of a controller.", oneIf(m.agent.Controller() != 0))
 	gauge(e, "is_controller", "1 on the controller.", oneIf(m.agent.Controller() == self.Node))
 }

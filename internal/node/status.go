@@ -41,7 +41,9 @@ func (m *member) status(keyNames bool) *admin.Status {
 	if r.Err() != nil {
 		leader, r = 0, m.agent.Call(m.Self(), agent.Request{Scope: agent.Everyone})
 	}
-	s := composeStatus(m.view.Load(), leader, r.Censuses)
+	view := m.view.Load()
+	s := composeStatus(view, leader, r.Censuses)
+	m.addReign(s, view)
 	s.Gateways, s.Keys = gateways(r.Censuses), standingOut(r.Censuses, keyNames)
 	s.Upgrade = s.PlanUpgrade()
 	m.addDifferences(s, r.Censuses, keyNames)

@@ -18,18 +18,31 @@ type question struct {
 	take    func(p int, reply any, refused error) (complete bool, err error)
 }
 
-// ask first puts a question to the partitions in batches. Any that need more, or have moved, then get a job of their own.
-func (a *actives) ask(ctx context.Context, status *admin.Status, partitions []int, q question) error {
+// batchesOf groups partitions that have the same active, under the first of each group.
+func batchesOf(status *admin.Status, partitions []int) map[int][]int {
 	byNode, batches := map[string][]int{}, map[int][]int{}
-	complete := map[int]*bool{}
 	for _, p := range partitions {
 		active := status.Partition(p).Active
-		byNode[active], complete[p] = append(byNode[active], p), new(false)
+		byNode[active] = append(byNode[active], p)
 	}
 	for _, all := range byNode {
 		for batch := range slices.Chunk(all, batchSize) {
 			batches[batch[0]] = batch
 		}
+	}
+	return batches
+}
+
+// tell is ask for a command that has no answer.
+func (a *actives) tell(ctx context.Context, status *admin.Status, partitions []int, command func(p int) []any) error {
+	return a.ask(ctx, status, partitions, question{command, func(_ int, _ any, refused error) (bool, error) { return refused == nil, refused }})
+}
+
+// ask first puts a question to the partitions in batches. Any that need more, or have moved, then get a job of their own.
+func (a *actives) ask(ctx context.Context, status *admin.Status, partitions []int, q question) error {
+	batches, complete := batchesOf(status, partitions), map[int]*bool{}
+	for _, p := range partitions {
+		complete[p] = new(false)
 	}
 	err := a.each(ctx, status, slices.Collect(maps.Keys(batches)), func(ctx context.Context, conn *client.Conn, first int) error {
 		var commands [][]any

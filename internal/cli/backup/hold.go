@@ -131,7 +131,7 @@ func (a *archiver) hold(ctx context.Context) error {
 			due = append(due, p)
 		}
 	}
-	err = a.tell(ctx, due, func(p int) []any {
+	err = a.tell(ctx, a.latest, due, func(p int) []any {
 		return []any{"BATON", "BACKUP", p, "HOLD", a.names[0], at[p].Branch, at[p].Seq, a.head.WholeMs}
 	})
 	if err != nil {
@@ -151,13 +151,9 @@ func (a *archiver) releaseOtherNames(ctx context.Context) error {
 		if !slices.ContainsFunc(a.latest.Consumers, func(c admin.Consumer) bool { return c.Name == name }) {
 			continue
 		}
-		if err := a.tell(ctx, partitionsOf(a.latest), func(p int) []any { return []any{"BATON", "BACKUP", p, "RELEASE", name} }); err != nil {
+		if err := a.tell(ctx, a.latest, partitionsOf(a.latest), func(p int) []any { return []any{"BATON", "BACKUP", p, "RELEASE", name} }); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func (a *archiver) tell(ctx context.Context, partitions []int, command func(p int) []any) error {
-	return a.ask(ctx, a.latest, partitions, question{command, func(_ int, _ any, refused error) (bool, error) { return refused == nil, refused }})
 }

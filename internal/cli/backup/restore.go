@@ -194,26 +194,32 @@ func errOtherCluster(addr, cluster string) error {
 var errLoaded = errors.New("the partition has its snapshot already")
 
 func (b *Backup) load(ctx context.Context, conn *client.Conn, p int, progress *Progress, loaded *atomic.Bool) error {
-	send := func(args ...any) (any, error) { return conn.Call(ctx, append([]any{"BATON", "LOAD", p}, args...)...) }
 	verb := "START"
 	err := b.snapshot(ctx, p)(func(block []byte) error {
-		for ; len(block) > resp.MaxValueBytes; block = block[resp.MaxValueBytes:] {
-			if _, err := send("PART", block[:resp.MaxValueBytes]); err != nil {
+		for _, command := range loadCommands(p, verb, block) {
+			if reply, err := conn.Call(ctx, command...); err != nil {
 				return err
+			} else if reply == int64(0) {
+				return errLoaded
 			}
 		}
-		reply, err := send(verb, block)
-		if verb = "NEXT"; reply == int64(0) {
-			return errLoaded
-		}
+		verb = "NEXT"
 		progress.Bytes.Add(int64(len(block)))
-		return err
+		return nil
 	})
 	if errors.Is(err, errLoaded) {
 		return nil
 	} else if err == nil {
 		loaded.Store(true) // whatever the reply, which may be lost
-		_, err = send("END")
+		_, err = conn.Call(ctx, "BATON", "LOAD", p, "END")
 	}
 	return err
+}
+
+// loadCommands sends one block of a snapshot.
+func loadCommands(p int, verb string, block []byte) (commands [][]any) {
+	for ; len(block) > resp.MaxValueBytes; block = block[resp.MaxValueBytes:] {
+		commands = append(commands, []any{"BATON", "LOAD", p, "PART", block[:resp.MaxValueBytes]})
+	}
+	return append(commands, []any{"BATON", "LOAD", p, verb, block})
 }

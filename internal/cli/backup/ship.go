@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cluster/admin"
@@ -21,22 +22,7 @@ func (a *actives) snapshots(ctx context.Context, status *admin.Status, m *Manife
 	a.progress.Done.Store(int64(m.Partitions() - len(wanted)))
 	return a.each(ctx, status, wanted, func(ctx context.Context, conn *client.Conn, p int) error {
 		f, err := m.writeFile(ctx, p, a.progress, func(add func([]byte) error) error {
-			for verb, option := "START", any(blockfile.Version); ; verb, option = "NEXT", "MANY" {
-				reply, err := conn.Call(ctx, "BATON", "BACKUP", p, verb, option)
-				list, many := reply.([]any)
-				if !many {
-					list = []any{reply}
-				}
-				for _, item := range list {
-					block, _ := item.(string)
-					if err != nil || block == "" {
-						return err
-					}
-					if err := add([]byte(block)); err != nil {
-						return err
-					}
-				}
-			}
+			return readSnapshot(ctx, conn, p, []any{blockfile.Version}, add)
 		})
 		if err != nil {
 			return err
@@ -49,6 +35,26 @@ func (a *actives) snapshots(ctx context.Context, status *admin.Status, m *Manife
 	})
 }
 
+// readSnapshot has an active take one, and gives add each of its blocks.
+func readSnapshot(ctx context.Context, conn *client.Conn, p int, options []any, add func([]byte) error) error {
+	for verb := "START"; ; verb, options = "NEXT", []any{"MANY"} {
+		reply, err := conn.Call(ctx, append([]any{"BATON", "BACKUP", p, verb}, options...)...)
+		list, many := reply.([]any)
+		if !many {
+			list = []any{reply}
+		}
+		for _, item := range list {
+			block, _ := item.(string)
+			if err != nil || block == "" {
+				return err
+			}
+			if err := add([]byte(block)); err != nil {
+				return err
+			}
+		}
+	}
+}
+
 // A stretch is every partition's records from some places up to a mark.
 type stretch struct {
 	To      places
@@ -57,6 +63,9 @@ type stretch struct {
 	TimeMs int64
 
 	news bool // some record is more than an archive's hold
+	// At resumedAt, no partition's time was more than lagMs before TimeMs.
+	lagMs     int64
+	resumedAt time.Time
 }
 
 // A gapError lists partitions whose history does not go on from where they were.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -95,7 +94,7 @@ func newManifest(store objects.Store, status *admin.Status, began time.Time) *Ma
 
 // describe notes those facts of the cluster that can change.
 func (m *Manifest) describe(status *admin.Status) {
-	m.Copies, m.MinCopies, m.SkewMs = status.Copies, status.MinCopies, int64(math.Round(status.ClockSkew*1000))
+	m.Copies, m.MinCopies, m.SkewMs = status.Copies, status.MinCopies, skewMs(status)
 	var databases []Database
 	for _, used := range status.Databases {
 		d := Database{Number: used.Number, MemoryLimit: used.MemoryLimit}

@@ -100,7 +100,7 @@ func (c *Client) Widened(status *admin.Status) *Client {
 // Do sends a request and decodes its result into result, which may be nil.
 func (c *Client) Do(ctx context.Context, req admin.Request, result any) error {
 	return c.untilFinal(ctx, 1, func(ctx context.Context, conn *Conn) (bool, error) {
-		err := conn.do(ctx, req, result)
+		err := conn.Do(ctx, req, result)
 		return err == nil || errors.As(err, new(Refusal)), err
 	})
 }
@@ -120,7 +120,7 @@ func (c *Client) Status(ctx context.Context) (*admin.Status, error) {
 	var all []*admin.Status
 	err := c.untilFinal(ctx, 2, func(ctx context.Context, conn *Conn) (bool, error) {
 		status := new(admin.Status)
-		if err := conn.do(ctx, admin.Request{Op: admin.OpStatus}, status); err != nil {
+		if err := conn.Do(ctx, admin.Request{Op: admin.OpStatus}, status); err != nil {
 			return false, err
 		}
 		mu.Lock()
@@ -243,7 +243,8 @@ func (c *Client) offer(ctx context.Context, addr string, connected chan<- *Conn,
 	}
 }
 
-func (c *Conn) do(ctx context.Context, req admin.Request, result any) error {
+// Do sends an operator's request on this connection.
+func (c *Conn) Do(ctx context.Context, req admin.Request, result any) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	body, err := json.Marshal(req)

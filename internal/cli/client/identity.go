@@ -73,13 +73,14 @@ func (o *ownCluster) admit(ctx context.Context, conn *public.Conn, addr string) 
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.pin.Admit(addr, id, time.Now())
+	// An operator's tool is for the cluster at its addresses, whether or not that is the primary.
+	return o.pin.Admit(addr, public.Identity{Cluster: id.Cluster, History: id.History}, time.Now())
 }
 
 // Confirm fails unless the connection is to a node of the cluster.
 func (c *Conn) Confirm(ctx context.Context, cluster string) error {
 	var node admin.Node
-	if err := c.do(ctx, admin.Request{Op: admin.OpNode}, &node); err != nil {
+	if err := c.Do(ctx, admin.Request{Op: admin.OpNode}, &node); err != nil {
 		return transient(c.addr, err)
 	}
 	if node.Cluster != cluster {
@@ -98,5 +99,5 @@ func (c *Client) DoAt(ctx context.Context, n admin.Node, req admin.Request, resu
 	if err := conn.Confirm(ctx, n.Cluster); err != nil {
 		return err
 	}
-	return conn.do(ctx, req, result)
+	return conn.Do(ctx, req, result)
 }

@@ -15,7 +15,15 @@ func (s *Settings) gatewayAddr() string { return s.addr(-1) }
 // gatewayArgs passes on those of the nodes' settings that a gateway shares.
 func (s *Settings) gatewayArgs() []string {
 	args := []string{"gateway", "--listen=" + s.gatewayAddr(), "--addr=" + s.addrRange()}
-	for _, name := range []string{"password-file", "users-file", "tls-cert", "tls-key", "tls-ca", "max-connections", "idle-timeout", "log-format"} {
+	if s.Standby {
+		args = append(args, "--peer="+s.secondRegion().addrRange())
+	}
+	return s.withShared(args, "password-file", "users-file", "tls-cert", "tls-key", "tls-ca", "max-connections", "idle-timeout", "log-format")
+}
+
+// withShared adds those of some settings that the nodes have.
+func (s *Settings) withShared(args []string, names ...string) []string {
+	for _, name := range names {
 		if value := s.nodeFlags.Lookup(name).Value.String(); value != "" {
 			args = append(args, "--"+name+"="+value)
 		}

@@ -31,6 +31,7 @@ const createdFile = "created"
 type Settings struct {
 	Dir, Config settings.Path
 	Port, Zones int
+	Standby     bool
 	Init        admin.Init
 	node        serve.Common
 	nodeFlags   *pflag.FlagSet // those that declare node
@@ -44,6 +45,7 @@ func (s *Settings) Declare(flags *pflag.FlagSet) {
 	DeclareLayout(flags, &s.Init)
 	flags.IntVar(&s.Port, "port", 7000, "the first node's client port")
 	flags.IntVar(&s.Zones, "zones", 0, "deal the nodes into this many zones")
+	flags.BoolVar(&s.Standby, "standby", false, "also start a standby with as many nodes, in DIR/standby and from PORT+500")
 	flags.Var(&s.Config, "config", "YAML, TOML or JSON file of settings")
 	s.nodeFlags = pflag.NewFlagSet("node", pflag.ContinueOnError)
 	s.nodeFlags.SortFlags = false
@@ -67,6 +69,9 @@ func (s *Settings) complete(memory *settings.Memory) (err error) {
 	}
 	if highest := math.MaxUint16 - serve.HTTPOffset - s.Init.Nodes + 1; s.Port < 1 || s.Port > highest {
 		return fmt.Errorf("--port must be from 1 to %d, not %d", highest, s.Port)
+	}
+	if s.Standby && (s.Init.Nodes >= standbyOffset || s.Port+standbyOffset+s.Init.Nodes-1 > math.MaxUint16-serve.HTTPOffset) {
+		return fmt.Errorf("--standby needs fewer than %d nodes, and that many more ports", standbyOffset)
 	}
 	if s.Zones < 0 || s.Zones > s.Init.Nodes {
 		return fmt.Errorf("--zones must be from 0 to the number of nodes, %d, not %d", s.Init.Nodes, s.Zones)
@@ -108,9 +113,13 @@ func (s *Settings) nodeDir(i int) string { return filepath.Join(s.Dir.String(), 
 
 // args names the other nodes in --join, so that a node whose folder was wiped comes back.
 func (s *Settings) args(i int) []string {
+	sharing := s.Init.Nodes
+	if s.Standby {
+		sharing *= 2
+	}
 	args := []string{
 		"serve", "--dir=" + s.nodeDir(i), "--name=" + name(i), "--listen=" + s.addr(i),
-		"--join=" + s.addrRange(), "--nodes-per-machine=" + strconv.Itoa(s.Init.Nodes),
+		"--join=" + s.addrRange(), "--nodes-per-machine=" + strconv.Itoa(sharing),
 	}
 	if s.Zones > 0 {
 		args = append(args, "--zone=z"+strconv.Itoa(i%s.Zones))

@@ -26,8 +26,10 @@ type supervisor struct {
 	*Settings
 	client    *client.Client
 	progress  func(line string)
-	processes []*Process // by node; nil for one that somebody else started
-	gateway   *Process   // nil until it is started
+	processes []*Process  // by node; nil for one that somebody else started
+	gateway   *Process    // nil until it is started
+	shipper   *Process    // nil without a standby
+	standby   *supervisor // likewise
 	reloads   <-chan struct{}
 }
 
@@ -64,6 +66,13 @@ func (u *supervisor) run(ctx context.Context, memory *settings.Memory, out io.Wr
 	if err := u.waitHealthy(ctx); err != nil {
 		return err
 	}
+	standby := ""
+	if u.Standby {
+		if err := u.startStandby(ctx); err != nil {
+			return fmt.Errorf("the standby: %w", err)
+		}
+		standby = ", standby at " + u.standby.addrRange()
+	}
 	scheme := "http"
 	if u.node.TLSCert != "" {
 		scheme = "https"
@@ -73,7 +82,7 @@ func (u *supervisor) run(ctx context.Context, memory *settings.Memory, out io.Wr
 		gateway = ", gateway at " + u.gatewayAddr()
 	}
 	fmt.Fprintf(out, "ready: clients at %s%s, status page at %s://%s, data in %s\n",
-		u.addrRange(), gateway, scheme, settings.JoinAddr(loopback, u.Port+serve.HTTPOffset), u.Dir)
+		u.addrRange(), gateway+standby, scheme, settings.JoinAddr(loopback, u.Port+serve.HTTPOffset), u.Dir)
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
 	watch := func(name string, p *Process, restart string) {
@@ -100,8 +109,10 @@ func (u *supervisor) run(ctx context.Context, memory *settings.Memory, out io.Wr
 		case <-ctx.Done():
 			return nil
 		case <-u.reloads:
-			for _, p := range u.started {
-				p.Signal(syscall.SIGHUP)
+			for region := u; region != nil; region = region.standby {
+				for _, p := range region.started {
+					p.Signal(syscall.SIGHUP)
+				}
 			}
 			if u.gateway != nil {
 				u.gateway.Signal(syscall.SIGHUP)
@@ -214,7 +225,13 @@ func (u *supervisor) stop() {
 	if u.gateway != nil {
 		_ = u.gateway.Terminate() // first, while the nodes can still answer what it has begun
 	}
+	if u.shipper != nil {
+		_ = u.shipper.Terminate()
+	}
 	var stopping sync.WaitGroup
+	if u.standby != nil {
+		stopping.Go(u.standby.stop)
+	}
 	for _, p := range u.started {
 		stopping.Go(func() { _ = p.Terminate() }) // a node's log says how it ended
 	}

@@ -62,7 +62,11 @@ func printStatus(w io.Writer, s *admin.Status, now time.Time) {
 	if s.Healthy {
 		verdict = "healthy"
 	}
-	fmt.Fprintf(w, "%s: %d of %d partitions serving, %d with %s", verdict, t.Serving, t.Partitions, t.Complete, count(s.Copies, "copy"))
+	state := "serving"
+	if s.Part().Mode != admin.Primary {
+		state = "ready"
+	}
+	fmt.Fprintf(w, "%s: %d of %d partitions %s, %d with %s", verdict, t.Serving, t.Partitions, state, t.Complete, count(s.Copies, "copy"))
 	if moving := t.Partitions - t.Settled; s.Healthy && moving > 0 {
 		fmt.Fprintf(w, ", %d moving", moving)
 	}
@@ -70,6 +74,7 @@ func printStatus(w io.Writer, s *admin.Status, now time.Time) {
 	if s.Level != 0 {
 		fmt.Fprintln(w, describeReleases(s))
 	}
+	printReign(w, s.Reign)
 	for _, problem := range s.Problems {
 		fmt.Fprintf(w, "problem: %s\n", Printable(problem))
 	}

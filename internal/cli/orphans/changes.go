@@ -81,7 +81,7 @@ func (f *File) Keys(yield func(*changes.Event) error) error {
 	end := sync.OnceValue(func() error { return mark(changes.KindSnapshotEnd) })
 	err := f.replay(f.Base.Seq, func(block []byte) error {
 		e := f.event(changes.KindSnapshot, f.Base.Point)
-		if err := addChanges(e, block, f.Base.TimeMs, f.Branches.SkewAt(f.Base.Index)); err != nil {
+		if err := AddChanges(e, block, f.Base.TimeMs, f.Branches.SkewAt(f.Base.Index)); err != nil {
 			return err
 		}
 		return yield(e)
@@ -111,12 +111,8 @@ func (f *File) replay(after record.Seq, keys func([]byte) error, yield func(*cha
 			return nil
 		}
 		e := f.event(changes.KindChanges, record.Point{Index: i, Seq: r.Seq()})
-		if err := addChanges(e, r.Body(), r.TimeMs(), f.Branches.SkewAt(i)); err != nil {
+		if err := AddRecord(e, r, f.Branches.SkewAt(i)); err != nil {
 			return err
-		}
-		e.After -= uint64(len(e.Changes))
-		for k := range e.Changes {
-			e.Changes[k].Seq, e.Changes[k].Last = e.After+1+uint64(k), k == len(e.Changes)-1
 		}
 		found += record.Seq(len(e.Changes))
 		return yield(e)
@@ -134,7 +130,18 @@ func (f *File) event(kind changes.Kind, at record.Point) *changes.Event {
 	}
 }
 
-func addChanges(e *changes.Event, body []byte, timeMs, skewMs int64) (err error) {
+// AddRecord gives an empty event a record's changes, with their sequences.
+func AddRecord(e *changes.Event, r record.Record, skewMs int64) error {
+	err := AddChanges(e, r.Body(), r.TimeMs(), skewMs)
+	e.Seq, e.After = uint64(r.Seq()), uint64(r.Seq())-uint64(len(e.Changes))
+	for k := range e.Changes {
+		e.Changes[k].Seq, e.Changes[k].Last = e.After+1+uint64(k), k == len(e.Changes)-1
+	}
+	return err
+}
+
+// AddChanges gives an event some that are in their stored form.
+func AddChanges(e *changes.Event, body []byte, timeMs, skewMs int64) (err error) {
 	for len(body) > 0 {
 		var stored record.Change
 		if body, err = stored.Cut(body); err != nil {

@@ -79,6 +79,9 @@ type Request struct {
 	MemoryLimit *int64 `json:"memory_limit,omitempty"` // 0 removes it
 
 	Archive string `json:"archive,omitempty"`
+
+	// Pairing is for the ops in reign.go. With OpDatabase it says that a shipper asks.
+	Pairing *Pairing `json:"pairing,omitempty" cbor:",omitempty"`
 }
 
 // Init describes a new cluster. It is laid out once Nodes nodes have joined.
@@ -103,6 +106,8 @@ type Init struct {
 	Databases []RestoredDatabase `json:"databases,omitempty"`
 	// Bytes is about what a copy of each of the backup's partitions takes.
 	Bytes []int64 `json:"bytes,omitempty"`
+
+	Standby *StandbyInit `json:"standby,omitempty" cbor:",omitempty"`
 }
 
 // RestoredDatabase is a database that a restore will load.

@@ -32,6 +32,7 @@ type Status struct {
 	// Level is the cluster's format level. A node of release 0.3 leaves it out.
 	Level   format.Level `json:"level"`
 	Upgrade *Upgrade     `json:"upgrade,omitempty"` // nil at the latest level
+	Reign   *Reign       `json:"reign,omitempty"`   // nil unless it has been a standby, or is fenced
 	// Withheld says that the user has limits, and gets 0 for each figure to which other users add.
 	Withheld bool `json:"withheld,omitempty"`
 
@@ -186,7 +187,8 @@ type RoleChange struct {
 type Branch struct {
 	ID    string `json:"id"`
 	Epoch uint32 `json:"epoch"`
-	Seq   uint64 `json:"seq"` // the last change before it
+	Seq   uint64 `json:"seq"`   // the last change before it
+	Index uint64 `json:"index"` // of its record
 	// Recovery is the id of the restore or forced recovery that began it, or in the oldest branch of the last before it.
 	Recovery string `json:"recovery,omitempty"`
 }

@@ -3,12 +3,13 @@ package partmap
 import (
 	"slices"
 
+	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/storage/record"
 )
 
 // A fence is a map that a node must have before the voters let it serve on (agent/permit.go). Three kinds of map are
-// fences: one that prepares a forced recovery, the first of a line, and one that changes the voters, the electorate or the level.
+// fences: one that prepares a forced recovery, the first of a line, and one that changes the voters, the electorate or the level, or ends a primary's reign.
 
 // Fenced reports that the epoch has no active, since the partition is about to be recovered by force.
 func (e *Entry) Fenced() bool { return e.Epoch != 0 && e.Active.IsPlaceholder() }
@@ -22,7 +23,7 @@ func (e *Entry) Fence() Entry {
 // raisesFence reports whether the map after a command is a fence.
 func (m *Map) raisesFence(c *Command) bool {
 	votes := func(id NodeID) bool { return m.Node(id) != nil && m.Node(id).Voter }
-	return c.Level != 0 || m.Level() >= format.Level4 && (m.InElectorate(c.Remove) ||
+	return c.Level != 0 || c.Reign != nil && c.Reign.Mode == admin.Fenced || m.Level() >= format.Level4 && (m.InElectorate(c.Remove) ||
 		slices.ContainsFunc(c.Nodes, func(n *Node) bool { return n.Voter != votes(n.ID) }) ||
 		slices.ContainsFunc(c.Changes, func(change Change) bool { return change.Entry.Active.IsPlaceholder() }))
 }

@@ -8,6 +8,7 @@
 //	joins and operators' requests           requests.go
 //	where the copies belong                 plan.go, memory.go, copies.go
 //	each partition's next epoch             roles.go, recovery.go, floors.go, spares.go, donors.go
+//	a standby, and its promotion            standby.go
 //	an operator's forced recovery           force.go, fence.go, rivals.go, unlisted.go
 package controller
 

@@ -19,6 +19,8 @@ func (d *draft) useDatabase(q *admin.Request) error {
 		return fmt.Errorf("the database must be from 1 to %d", partmap.Databases-1)
 	case q.MemoryLimit != nil && *q.MemoryLimit < 0:
 		return errors.New("a memory limit cannot be negative")
+	case !d.m.Reign.Serves() && q.Pairing == nil:
+		return errors.New("only a primary takes new databases and limits")
 	case !d.m.Formed: // until then, a restored cluster would wait for the new partition's snapshot
 		return admin.ErrRetry
 	case d.m.AwaitsRecovery(): // which may yet find copies of it

@@ -99,7 +99,7 @@ func (d *draft) floorOf(p record.PartitionID) partmap.Floor { return d.floors.kn
 
 // outdated reports that a copy lacks a record which was saved.
 func (d *draft) outdated(a answer) bool {
-	return d.floorOf(a.Partition).Above(a.Branch.Epoch(), a.Index)
+	return d.floorOf(a.Partition).Above(a.Branch.Epoch(), a.Index) || a.Index < d.m.OwedMark(a.Partition)
 }
 
 // abandonedFrom returns the turn beyond which a copy's log has only records that the partition went on without, if it

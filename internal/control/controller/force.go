@@ -70,7 +70,11 @@ func (d *draft) forceRecovery(q *admin.Request) ([]admin.Loss, error) {
 	for _, c := range choices {
 		d.restartFrom(c)
 	}
-	d.giveUpUnused()
+	if d.m.Reign.Mirrors() { // whose databases come back from the primary, with their old epochs
+		d.startTerm(*d.m.Reign.Unmarked())
+	} else {
+		d.giveUpUnused()
+	}
 	return losses, nil
 }
 

@@ -142,6 +142,8 @@ func (d *draft) operate(q *admin.Request, result *Result) (err error) {
 		return d.useDatabase(q)
 	case admin.OpArchive, admin.OpForgetArchive:
 		return d.listArchive(q)
+	case admin.OpMirror, admin.OpMark, admin.OpPromote, admin.OpFence:
+		return d.changeReign(q)
 	case admin.OpRebalance:
 		d.adopt(q, result, nil, d.replan(d.m))
 		return nil

@@ -11,7 +11,7 @@ import (
 // StandIn makes up a map to be Renewed, from a directory and the highest epoch that is known. Its roles are a guess,
 // which does no harm, since a forced recovery compares the copies on all nodes.
 func StandIn(directory *partmap.Map, epoch record.Epoch) *partmap.Map {
-	m := &partmap.Map{Settings: directory.Settings, Formed: true, LineEpoch: epoch, Raised: directory.Raised}
+	m := &partmap.Map{Settings: directory.Settings, Formed: true, LineEpoch: epoch, Raised: directory.Raised, Reign: directory.Reign}
 	for _, n := range directory.Nodes {
 		m.Nodes = append(m.Nodes, &partmap.Node{Profile: n.Profile, ID: n.ID, Boot: n.Boot, FirstBoot: n.FirstBoot, Voter: directory.InElectorate(n.ID)})
 		m.LastNode = n.ID

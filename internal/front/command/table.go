@@ -265,7 +265,7 @@ func table() []group {
 				session("CONFINE rights [limit ...]", -3, "Keeps a gateway's link within what that gateway grants its user.").outsideMulti(),
 				session("GATEWAY report", 3, "Takes a gateway's report of itself, and returns the cluster's totals.").outsideMulti(),
 				local("LEVEL", 2, batonLevel, "Returns the cluster's format level, even before a login.").beforeAuth(),
-				session("LOAD argument [argument ...]", -3, "Writes data for baton restore.").needs(auth.Admin).outsideMulti(),
+				session("LOAD argument [argument ...]", -3, "Writes data for baton restore and baton standby.").needs(auth.Admin).outsideMulti(),
 				session("PAUSE id milliseconds", 4, "Holds writes back, while baton backup marks its moment.").needs(auth.Admin).outsideMulti(),
 				session("RESUME id", 3, "Ends that pause.").needs(auth.Admin).outsideMulti(),
 				session("SWEEP partition command [argument ...]", -4, "Runs a whole-node command on one partition, with the rights that it needs.").outsideMulti(),

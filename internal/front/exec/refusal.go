@@ -38,6 +38,9 @@ func (env *Env) RefusalFor(v partition.Verdict) Refusal {
 	case partition.Wait:
 		return Refusal{Text: errBusy}
 	}
+	if m := env.Map(); m != nil && !m.Reign.Serves() {
+		return Refusal{Text: "CLUSTERDOWN This cluster is not the primary; its mode is " + string(m.Reign.Mode)}
+	}
 	if n := env.Guide(); n != nil {
 		return Refusal{MovedTo: n.Addr, Text: errAdrift, Adrift: true}
 	}

@@ -52,12 +52,13 @@ func (s *Streams) changesInfo([][]byte) bool {
 	if m == nil {
 		return s.conn.AwaitMap()
 	}
-	s.x.Out.Map(5)
+	s.x.Out.Map(5 + command.ReignFields(m))
 	s.text("history", m.History.String())
 	s.number("partitions", uint64(m.Partitions))
 	s.text("cluster", m.Cluster.String())
 	s.number("members", membersPartition(m))
 	s.number("token", names.TokenAt(s.x.Request.NowMs))
+	command.WriteReign(&s.x.Out, m)
 	return true
 }
 

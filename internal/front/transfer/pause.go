@@ -13,7 +13,7 @@ import (
 //
 //	BATON PAUSE id ms         lets no write begin on this node's actives, for so long at most
 //	BATON RESUME id           ends that, and has each note the time and where its log ends
-//	BATON BACKUP p MARK id    returns that branch, index, sequence and time once it is saved, or null if none was noted
+//	BATON BACKUP p MARK id    returns that branch, index, sequence, time and lag once it is saved, or null if none was noted
 
 func (s *Transfers) batonPause(args [][]byte) bool {
 	w := &exec.Words{Rest: args[2:]}
@@ -63,7 +63,7 @@ func (s *Transfers) backupMark(args [][]byte) bool {
 	if at.Index == 0 {
 		s.x.Out.Null()
 	} else {
-		s.x.Out.Bulk(fmt.Appendf(nil, "%d %d %d %d", uint64(branch), at.Index, at.Seq, at.TimeMs))
+		s.x.Out.Bulk(fmt.Appendf(nil, "%d %d %d %d %d", uint64(branch), at.Index, at.Seq, at.TimeMs, at.LagMs))
 	}
 	s.x.Hold(&g, start, false)
 	return true

@@ -28,7 +28,7 @@ func (s *Transfers) backupSince(args [][]byte) bool {
 	m := s.x.Env.Map()
 	nowMs, database := s.x.Request.NowMs-m.SkewMs, m.DatabaseOf(c.ID())
 	nothingLost := database != 0 && !m.Database(database).Restored && m.RestoredEpoch != 0 && m.LossEpoch(c.ID()) == m.RestoredEpoch+1
-	d, g, v := c.Describe(&s.x.Request)
+	d, g, v := partition.DescribeLog(c, &s.x.Request)
 	if v.Outcome != partition.Go {
 		return s.conn.TurnAway(v, c.ID(), slot)
 	}

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -22,6 +23,7 @@ import (
 // transfer is a snapshot on its way to a backup or from one. A connection has one at a time:
 //
 //	BATON BACKUP p START v    takes a snapshot for a backup of format v, and returns the first block of its history.Base
+//	BATON BACKUP p START v WHOLE  is for a standby, which needs the ids and mail too
 //	BATON BACKUP p NEXT       returns its next block, or null
 //	BATON BACKUP p NEXT MANY  returns a list of the next few, the last of which may be null.
 //	BATON LOAD p START base   returns 1, or 0 if the partition has its snapshot already
@@ -134,7 +136,10 @@ func (s *Transfers) transferStep(args [][]byte, do func(c *partition.Copy, verb 
 var errNoTransfer = errors.New("no such transfer has been started")
 
 func (s *Transfers) backupSnapshot(args [][]byte) bool {
-	m := s.x.Env.Map()
+	m, whole := s.x.Env.Map(), len(args) == 6 && command.Is(args[5], "whole")
+	if whole {
+		args = args[:5]
+	}
 	return s.transferStep(args, func(c *partition.Copy, verb, version []byte, out *resp.Writer) (v partition.Verdict, err error) {
 		t := &s.transfer
 		if command.Is(verb, "next") && t.out != nil {
@@ -151,6 +156,9 @@ func (s *Transfers) backupSnapshot(args [][]byte) bool {
 		}
 		if err == nil {
 			blocks := t.out.BackupBlocks()
+			if whole {
+				blocks = slices.Collect(t.out.Blocks())
+			}
 			out.Bulk(blocks[0])
 			t.unsent = blocks[1:]
 		}
@@ -159,9 +167,17 @@ func (s *Transfers) backupSnapshot(args [][]byte) bool {
 }
 
 func (s *Transfers) batonLoad(args [][]byte) bool {
+	if len(args) > 3 && (command.Is(args[3], "append") || command.Is(args[3], "held")) {
+		return s.loadMirror(args)
+	}
 	return s.transferStep(args, func(c *partition.Copy, verb, data []byte, out *resp.Writer) (v partition.Verdict, err error) {
 		switch t, m := &s.transfer, s.x.Env.Map(); {
-		case m.RestoredEpoch == 0:
+		case m.Reign.Mirrors() && (command.Is(verb, "start") || command.Is(verb, "next") && t.base != nil):
+			t.base = cmp.Or(t.base, new(history.Collector))
+			if err = t.base.Add(data); err == nil && t.base.Complete() {
+				v, err = s.installMirror(c, m.Reign.Term)
+			}
+		case m.RestoredEpoch == 0 && !m.Reign.Mirrors():
 			return v, errors.New("this cluster was not created by a restore")
 		case command.Is(verb, "start"):
 			collector := new(history.Collector)
@@ -195,7 +211,7 @@ func (s *Transfers) batonLoad(args [][]byte) bool {
 		default:
 			err = errNoTransfer
 		}
-		if err == nil {
+		if err == nil && v.Outcome == partition.Go {
 			out.OK()
 		}
 		return v, err

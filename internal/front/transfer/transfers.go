@@ -3,6 +3,7 @@
 //	snapshot.go   a snapshot on its way out or in
 //	sequel.go     the records after it
 //	pause.go      marking one moment of all partitions
+//	standby.go    a primary's records on their way into a standby
 package transfer
 
 import (

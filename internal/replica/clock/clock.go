@@ -144,6 +144,11 @@ func (k *Clock) TakeOver(l *log.Log, t Moment, memberIn record.Epoch) {
 	}
 }
 
+// Behind returns the time of an active that starts so far behind its node's clock, or else at the log's end.
+func Behind(lagMs int64, l *log.Log, t Moment) Clock {
+	return Clock{lagMs: min(lagMs, t.NowMs-l.TimeMs), since: t.Now}
+}
+
 // lagBounds says how far the predecessor's time can be behind this node's clock, and what to take if no record has
 // shown it. While the nodes' clocks are in step, that is at most MostLagMs, however many actives there have been.
 // A reading with a slow round trip cannot show that they are, so it allows more, or a life could end early.

@@ -21,7 +21,7 @@ func (c *Copy) Floor() (partmap.Floor, bool) { return c.floor, c.floor.Epoch != 
 func (c *Copy) tickFloor(t *Tick) {
 	l := c.lead
 	switch {
-	case l == nil || !l.opened() || l.entry.Index < t.Map.Line || c.formatLevel() < format.Level5:
+	case l == nil || !l.opened() || l.mirror != nil || l.entry.Index < t.Map.Line || c.formatLevel() < format.Level5:
 		c.floor = partmap.Floor{}
 		return
 	case c.floor.Epoch != c.seal:

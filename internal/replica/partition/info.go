@@ -12,7 +12,7 @@ import (
 func (c *Copy) problem(m *partmap.Map) string {
 	l := c.lead
 	switch f := c.awaited(); {
-	case c.serving():
+	case c.serving(), l.phase == withheld && !c.unfit():
 		return ""
 	case c.unfit():
 		return "a record does not fit the active's keys: if no other copy takes over, run baton recover"
@@ -22,6 +22,8 @@ func (c *Copy) problem(m *partmap.Map) string {
 		return "handing over to " + m.Name(l.successor.Node)
 	case l.phase == preparing && c.log.Last.Index == 0 && m.RestoredEpoch != 0:
 		return partmap.AwaitsBackup
+	case l.mirror.awaited():
+		return "waiting for its data from baton standby"
 	case !l.outwaited:
 		return "waiting for earlier leases to run out"
 	case f != nil && !m.Live(f.Member):

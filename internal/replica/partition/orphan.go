@@ -21,7 +21,8 @@ func (c *Copy) mayDiscard(m *partmap.Map) bool {
 }
 
 func (c *Copy) unvetted(m *partmap.Map) bool {
-	return c.vetting.Lacks(&c.log, c.vetting.Due(m, c.id))
+	// All that a standby has came from the primary, and its active has no branch by which to compare.
+	return !m.Reign.Mirrors() && c.vetting.Lacks(&c.log, c.vetting.Due(m, c.id))
 }
 
 // mayBeGivenUp is unvetted, and also true while the node's map may lack a recovery. A map that has this boot has all

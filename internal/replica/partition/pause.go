@@ -27,7 +27,8 @@ type pause struct {
 // A Mark is where a log ended at some time.
 type Mark struct {
 	record.Point
-	TimeMs int64
+	TimeMs int64 // by the node's clock
+	LagMs  int64 // of the partition's time behind that
 }
 
 // Pause keeps writes from beginning until Resume, if the copy is an active.
@@ -44,7 +45,7 @@ func (c *Copy) Resume(id uint64, nowMs int64) {
 	c.lock()
 	defer c.unlock()
 	if c.lead != nil && c.lead.pause.id == id {
-		c.lead.pause = pause{resumedID: id, resumedAt: Mark{c.log.Last, nowMs}}
+		c.lead.pause = pause{resumedID: id, resumedAt: Mark{Point: c.log.Last, TimeMs: nowMs}}
 		c.wakes, c.parked = append(c.wakes, c.parked...), nil
 	}
 }
@@ -59,6 +60,7 @@ func (c *Copy) ResumedAt(id uint64, r *Request) (record.BranchID, Mark, Gate, Ve
 	var at Mark
 	if p := &c.lead.pause; p.resumedID == id {
 		at = p.resumedAt
+		at.LagMs = c.clock.LagMs(r.Now)
 	}
 	return c.lead.branch.ID, at, c.readGate(at.Index), Verdict{}
 }

@@ -79,3 +79,17 @@ type Tied struct {
 	Index  record.Index
 	Record record.Record
 }
+
+// Standing is what a standby's active tells a shipper of its log.
+type Standing struct {
+	Branch record.BranchID // of the last record
+	Last   record.Point
+	// Held says that every member has synced the place that was asked about, and that it can be in the next mark.
+	Held bool `cbor:",omitempty"`
+	// Least is the lowest place that can.
+	Least record.Index `cbor:",omitempty"`
+	// TailBytes is the memory that the records past the saved point take.
+	TailBytes int `cbor:",omitempty"`
+	// Loadable says that the epoch would take a snapshot.
+	Loadable bool `cbor:",omitempty"`
+}

@@ -49,6 +49,8 @@ const (
 type Config struct {
 	// Nodes are the client addresses of some of the cluster's nodes.
 	Nodes []string
+	// Peers are the same for the other region, which is followed once it has been promoted.
+	Peers []string
 	// Cluster, if set, is the id of the only cluster to serve, or the id of its history, which a restore keeps.
 	Cluster string
 	// Addr and ClusterAddr are where clients reach the two ports, and TLS says that those need it.

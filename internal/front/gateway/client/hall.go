@@ -51,7 +51,7 @@ func NewHall(p *base.Process, scripts *script.Cache, seats int) *Hall {
 	g := &Hall{Process: p, Scripts: scripts, uploads: allowance.New(p.Config.BufferBytes)}
 	g.Roster.SetLimit(seats)
 	g.budget.limit = p.Config.BufferBytes
-	g.Cluster.Start(p.Config.Nodes, p.Config.Cluster)
+	g.Cluster.Start(p.Config.Nodes, p.Config.Peers, p.Config.Cluster)
 	g.plainPort, g.clusterPort = newPlainPort(g), newClusterPort(g)
 	return g
 }

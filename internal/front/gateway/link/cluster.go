@@ -36,10 +36,11 @@ type refusal struct {
 	at  host.Instant
 }
 
-// Start takes the seeds, and Config.Cluster.
-func (o *Cluster) Start(seeds []string, wanted string) {
+// Start takes the seeds, Config.Peers and Config.Cluster.
+func (o *Cluster) Start(seeds, peers []string, wanted string) {
 	o.wanted = wanted
 	o.pin, o.refused = public.NewPin(seeds...), map[string]refusal{}
+	o.pin.SetPeers(peers...)
 }
 
 func (o *Cluster) with(use func(*public.Pin)) {
@@ -70,7 +71,7 @@ func (o *Cluster) wants(id public.Identity) bool {
 	return o.wanted == "" || o.wanted == id.Cluster || o.wanted == id.History
 }
 
-// admit also reports whether the gateway has gone over to a restore.
+// admit also reports whether the gateway has gone over to a restore or a standby.
 func (o *Cluster) admit(addr string, id public.Identity, now host.Instant) (restored bool, err error) {
 	o.with(func(p *public.Pin) {
 		before := p.Identity()
@@ -80,7 +81,7 @@ func (o *Cluster) admit(addr string, id public.Identity, now host.Instant) (rest
 		} else {
 			err = p.Admit(addr, id, time.Unix(0, 0).Add(now.Sub(0)))
 		}
-		restored = before.Cluster != "" && before != p.Identity()
+		restored = before.Cluster != "" && before.Cluster != p.Identity().Cluster
 		if delete(o.refused, addr); otherCluster(err) {
 			o.refused[addr] = refusal{err, now}
 		}
@@ -122,8 +123,16 @@ func (l *Link) identify(reply []byte) error {
 	case errors.Is(err, public.ErrUndecided):
 		l.refollowAt, a.Trouble = a.Now.Add(undecidedTime), err
 		return nil
+	case errors.Is(err, public.ErrNotPrimary) && l.seed:
+		if l.refollowAt, l.redial = a.Now.Add(public.PeerEvery), 0; !a.FollowsMap() {
+			a.Trouble = err
+		}
+		return nil
 	case err != nil:
 		return err
+	case restored && id.Pair != "":
+		a.Config.Log.Warn("going over to the standby, which has been promoted", "cluster", id.Cluster)
+		a.board.Worker.FollowRestore()
 	case restored:
 		a.Config.Log.Warn("going over to a restore, which has replaced the cluster", "cluster", id.Cluster)
 		a.board.Worker.FollowRestore()
@@ -146,6 +155,12 @@ func parseIdentity(reply []byte) (id public.Identity) {
 			id.Cluster = string(value.Text)
 		case "history":
 			id.History = string(value.Text)
+		case "pair":
+			id.Pair = string(value.Text)
+		case "reign":
+			id.Reign, _ = resp.ParseInt(value.Text)
+		case "mode":
+			id.Idle = string(value.Text) != "primary"
 		}
 	}
 	return id
@@ -159,7 +174,7 @@ func (a *Nodes) Enter(cluster string) {
 	a.ClusterID, a.version = cluster, 0
 	for _, l := range slices.Clone(a.Links) {
 		if l.Identified {
-			l.fail(errors.New("a restore has replaced the node's cluster"))
+			l.fail(errors.New("a restore or a standby has replaced the node's cluster"))
 		}
 		l.Hurry()
 	}

@@ -66,7 +66,7 @@ func (b *Switchboard) Finish() {
 // Start readies a, which must not be copied afterwards. It dials nothing until it is joined.
 func (a *Nodes) Start(b *Switchboard, who Login, timeout time.Duration, queues Traffic) {
 	*a = Nodes{Thread: b.Turns.Thread, board: b, Login: who, Timeout: timeout, traffic: queues, Listener: deaf{}}
-	for _, addr := range a.Config.Nodes {
+	for _, addr := range slices.Concat(a.Config.Nodes, a.Config.Peers) {
 		a.LinkTo(addr).seed = true
 	}
 }

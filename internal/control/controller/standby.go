@@ -1,0 +1,132 @@
+package controller
+
+// The changes of a cluster's reign. cluster/partmap/reign.go says what that is.
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/format"
+	"example.com/baton/internal/storage/record"
+)
+
+var (
+	errNoStandby = errors.New("this cluster is no standby")
+	errOldTerm   = errors.New("the standby has changed since its partitions were asked")
+)
+
+func (d *draft) changeReign(q *admin.Request) error {
+	r, asked := d.m.Part(), q.Pairing
+	switch {
+	case asked == nil:
+		return fmt.Errorf("%s needs a pairing", q.Op)
+	case d.m.Level() < format.Level5:
+		return fmt.Errorf("a pair of regions needs format level %d: run baton upgrade", format.Level5)
+	case q.Op == admin.OpPromote:
+		return d.promote(r, asked, q.DryRun)
+	case asked.Pair != r.Pair.String():
+		return fmt.Errorf("this cluster is of pair %s, not %s", r.Pair, asked.Pair)
+	case q.DryRun:
+		return nil
+	case q.Op == admin.OpFence:
+		return d.fenceReign(r, asked.Number)
+	case !r.Mirrors():
+		return errNoStandby
+	case asked.Term != r.Term:
+		return errOldTerm
+	case q.Op == admin.OpMark:
+		return d.commitMark(r, asked)
+	}
+	return d.mirror(r, asked)
+}
+
+// startTerm gives every partition a new epoch under a reign, even one whose members all seem dead.
+func (d *draft) startTerm(r partmap.Reign) {
+	r.Term, d.Reign = 0, &r
+	for i, e := range d.m.Used() {
+		if p := record.PartitionID(i); !d.forced[p] {
+			same := partmap.Entry{Active: e.Active, Set: e.Set, Pending: e.Pending, Cause: partmap.Settle}
+			d.forced[p], d.Changes = true, append(d.Changes, partmap.Change{Partition: p, Entry: same})
+		}
+	}
+}
+
+func (d *draft) mirror(r partmap.Reign, q *admin.Pairing) error {
+	const highestEpoch = 1 << 31 // which leaves room for every later leap
+	switch {
+	case q.Mode != admin.Standby && q.Mode != admin.Loading, q.Epoch > highestEpoch:
+		return errors.New("that is no standby's mode and epoch")
+	case q.Mode == admin.Loading:
+		if r.Mark != nil {
+			d.Log.Warn("the standby gives up its mark to load, and cannot be promoted until it has the next")
+		}
+		r = *r.Unmarked()
+	}
+	r.Mode, d.LineEpoch = q.Mode, record.Epoch(q.Epoch)
+	d.startTerm(r)
+	return nil
+}
+
+// commitMark takes the shipper's word that every member has held the mark's records, in an epoch of this term.
+// Later epochs have them too, unless one was recovered from old disks.
+func (d *draft) commitMark(r partmap.Reign, q *admin.Pairing) error {
+	switch {
+	case r.Mode != admin.Standby || q.Recovery != r.Recovery || len(q.Mark) != len(d.m.Entries):
+		return errOldTerm
+	case q.ArrivedMs == 0:
+		return admin.ErrRetry
+	}
+	mark := make([]record.Index, len(q.Mark))
+	for i, e := range d.m.Entries {
+		mark[i] = record.Index(q.Mark[i])
+		if mark[i] < r.MarkOf(record.PartitionID(i)) || (mark[i] == 0) != (e.Epoch == 0) {
+			return errors.New("the standby is past that mark, or has other databases")
+		}
+	}
+	if r.Mark == nil {
+		d.Log.Info("the standby has a mark, and can be promoted")
+	}
+	if slices.Equal(mark, r.Mark) && q.MarkMs <= r.MarkMs {
+		return nil
+	}
+	r.Mark, r.MarkMs, r.MarkSkewMs, r.AheadMs = mark, q.MarkMs, q.SkewMs, q.ArrivedMs-q.NowMs
+	d.Reign = &r
+	return nil
+}
+
+func (d *draft) promote(r partmap.Reign, q *admin.Pairing, dryRun bool) error {
+	switch {
+	case r.Mode == admin.Primary && r.Since != 0: // the request may be a repeat
+		return nil
+	case !r.Mirrors():
+		return errNoStandby
+	case r.Mark == nil && !q.AcceptTorn:
+		return errors.New("this standby is still loading, so its partitions are from different moments, and some may be empty: " +
+			"wait for its mark, restore an archive, or pass --accept-torn")
+	case dryRun:
+		return nil
+	}
+	for _, e := range d.m.Entries {
+		r.Since = max(r.Since, partmap.EpochPast(max(e.Epoch, d.m.LineEpoch)))
+	}
+	r.Number, r.Mode, d.LineEpoch = r.Number+1, admin.Primary, r.Since
+	d.startTerm(r)
+	d.Log.Warn("promoting this standby", "reign", r.Number, "mark", time.UnixMilli(r.MarkMs-r.MarkSkewMs).UTC())
+	return nil
+}
+
+func (d *draft) fenceReign(r partmap.Reign, later uint32) error {
+	switch {
+	case later <= r.Number || r.Mirrors():
+		return fmt.Errorf("this cluster is no primary from before reign %d", later)
+	case r.Mode == admin.Primary:
+		r.Mode = admin.Fenced
+		d.startTerm(r)
+		d.Log.Warn("this cluster's standby has been promoted, so it serves no more", "reign", later)
+	}
+	return nil
+}

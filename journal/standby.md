@@ -1,0 +1,57 @@
+# A standby in a second region
+
+## The problem
+
+The only answer to a lost region was to restore an archive. That takes as long as loading all the data, leaves gateways on dead nodes, and does nothing to stop the old cluster. We wanted a second cluster that is loaded already, loses about a second, and serves within 3 s at any size.
+
+## Options
+
+| Design | For | Against |
+|---|---|---|
+| **A shipper outside both clusters, and a standby that keeps records past its mark unapplied** | Marks, `SINCE` and snapshots exist for archives. A promotion needs no shipper, and no bucket. | Those records take memory. All bytes pass through one process. |
+| The standby's actives fetch for themselves | It grows with the nodes. | Something near the primary must still take marks, and every node needs a second map and logins. It could replace the relay later. |
+| A restore that goes on applying an archive | No records wait in memory. | A promotion must finish a half-applied mark from the bucket. Archives have no request ids or mail. |
+
+Only the first was built. Before that, an exhaustive model of two partitions passed ten searches of 32 million states in all, and failed for each of 24 flaws that were put in it. A spike on real copies passed 300 seeds. Neither is in the repository.
+
+## The rules, and what breaks without each
+
+| Rule | Otherwise |
+|---|---|
+| Every change of mode gives all partitions a new epoch, which keeps that mode. Partitions whose members seem dead get one too. | An active that was only thought dead serves on in the old mode. |
+| A standby writes no record, so its copies are prefixes of one log. Its epochs leap past the primary's. | Its branch records would fork the log. A restart would seal a copy beyond its map. |
+| A mark is committed once every member holds it, in one term, and never goes back. | A failover in the standby loses part of the mark. |
+| The saved point stops at the mark. | Applied records cannot be cut, so a promotion tears transactions. |
+| Snapshots are loaded only without a mark. The first mark afterwards is no lower than any log's end at the start of its epoch. | A second shipper's later records have been saved past the mark. |
+| After a promotion, an active cuts to the mark only if its log has no branch from since. | Either a partition whose first active dies keeps its tail, or a later failover cuts new writes. |
+| Time starts as far behind the node's clock as the primary's can be. | A standby whose clock is ahead frees held seats early. |
+| A primary that hears of a later reign is fenced for good. Clients go to a later reign at once, and never back. | Two regions sell, or a gateway returns to the one that restarted. |
+
+## What changed on the way
+
+- **Floors did not fit.** A floor names the active's epoch, which on a standby is above every branch, so no copy would ever have been recovered. The mark is a standby's floor. That left a race: a partition is recovered from old disks between its answer and the commit. So the map notes its last recovery, and refuses a mark from before it.
+- **A load needs no epoch of its own.** The plan was one after each snapshot. Now a loading epoch tells its followers nothing until it has had a snapshot or an append, as in a restore. My first `HELD` waited on such an epoch, which waited for the shipper. That cost 4 s, and showed in a forced recovery.
+- **The clocks are compared when a mark arrives,** not by the mark's own time. Marks are shipped in turn after an absence, and a promotion in the middle would have started an hour behind. A standby whose clock is behind is not corrected forwards, since a restart may move its clock up to its logs.
+- **History is held by sequence,** as for an archive, and not by index. If a trim takes only records that changed no key, that partition is loaded again. That needed no new kind of record.
+- **`lost` follows transactions.** A part that reached its lender after the mark is not lost if its home's record was before it, since the new primary finishes it. Parts that had reached no lender are listed from the home's record.
+- **A client never settles on a standby.** If it did, it would not learn of that cluster's own promotion, and would leave it for the old primary when that came back.
+- **Users are compared strictly only when the standby is created.** Later a difference is a warning, or changing a password in one region at a time would stop the shipping.
+- **A status read the clock even with no standby,** which changed the simulator's schedules. Without that, one seed of each of six families gives the same trace as before, line for line.
+
+## Measured
+
+Both regions had four nodes and 1,024 partitions. With the gateway, the shipper and the load, they shared four cores of a busy machine. A proxy added 70 ms to each round trip to the standby. The on-sale ran through the gateway at 20,000 operations a second.
+
+| | One run | Target |
+|---|--:|--:|
+| The mark's age over 35 s: median, p99, most | 0.52, 0.96, 1.33 s | p99 of 1 s |
+| From `promote` until the gateway had answered 4,000 writes | 0.71 s | 3 s |
+
+## What is left
+
+- **`switchover`.** The design closes the primary, ships to the end of its closed epochs, makes it the next reign's standby, and only then promotes the peer. Fenced epochs are its closed ones. It waits for a simulator with two clusters, which needs a shipper that runs on `platform/host`.
+- **`rejoin`.** Failing back is a full copy. The old primary could reload from its own snapshots and records up to the fork.
+- **Short rollbacks.** Names are rewound to 0. To go back only to the fork, a standby must be sure to know of each of a name's resets.
+- A standby's copies are not vetted, so it sets no orphan aside. If all its voters came back on disks from before a promotion, `baton recover` would treat it as a standby, and keep only the best copy that is up.
+- If the primary's skew changes later, the standby's does not. Lifetimes hold, but times of day are off after a promotion. Status warns once the clocks are a second apart.
+- The copies' part runs through seeded faults, one partition at a time. The shipper, loans and request ids are tested only with real processes. No test follows mail across a promotion.
