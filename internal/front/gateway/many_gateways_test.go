@@ -30,6 +30,8 @@ type rush struct {
 	*world
 	fronts      []*simhost.Machine
 	bottlenecks []*simhost.Bottleneck // by node
+	connections int
+	capacity    float64 // in commands a second
 	began       time.Duration
 	outcomes    []outcome
 	unanswered  int
@@ -52,7 +54,7 @@ var fourfoldSurge = []phase{{0.3, time.Second}, {4, 3 * time.Second}, {0.3, 1500
 func newRush(t *testing.T, gateways int, level format.Level) *rush {
 	t.Parallel()
 	r := &rush{world: newWorldAt(t, gateway.Config{RefuseAfter: gateway.DefaultRefuseAfter}, level)}
-	r.ShortIO = 0
+	r.ShortIO, r.connections, r.capacity = 0, rushConnections, rushCapacity
 	for range r.machines {
 		r.bottlenecks = append(r.bottlenecks, &simhost.Bottleneck{PerByte: rushByteTime})
 	}
@@ -85,14 +87,14 @@ func (r *rush) start(command func(key int) []string, batch int, phases ...phase)
 	for key := range commands {
 		commands[key].Strings(command(key)...)
 	}
-	conns, due := make([]*conn, rushConnections), make([][]time.Duration, rushConnections)
+	conns, due := make([]*conn, r.connections), make([][]time.Duration, r.connections)
 	for i := range conns {
 		conns[i] = r.dialFrom(r.clients, r.fronts[i%len(r.fronts)].Name()+":6379")
 	}
 	r.began = r.Now()
 	n, at := 0, time.Duration(0)
 	for _, p := range phases {
-		gap := time.Duration(float64(batch) * float64(time.Second) / (p.load * rushCapacity))
+		gap := time.Duration(float64(batch) * float64(time.Second) / (p.load * r.capacity))
 		for end := at + p.lasts; at < end; at += gap {
 			due[n%len(due)] = append(due[n%len(due)], slices.Repeat([]time.Duration{at}, batch)...)
 			n++
@@ -161,7 +163,7 @@ func (r *rush) served(from, to time.Duration) (share float64, p99 time.Duration)
 			times = append(times, o.took)
 		}
 		if o.kind == "served" && from <= o.sent+o.took && o.sent+o.took < to {
-			share += 1 / (rushCapacity * (to - from).Seconds())
+			share += 1 / (r.capacity * (to - from).Seconds())
 		}
 	}
 	if slices.Sort(times); len(times) > 0 {
@@ -317,5 +319,61 @@ func TestALongWayDoesNotLowerWhatIsServed(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// large returns commands of about some size, and sets the capacity for them. With two keys they cross partitions.
+func (r *rush) large(bytes, keys int) func(key int) []string {
+	r.connections, r.capacity = 1024, rushCapacity*rushCommandBytes/float64(bytes)
+	return func(key int) []string {
+		names := []string{fmt.Sprint("k", key), fmt.Sprint("other", key)}[:keys]
+		return slices.Concat([]string{"EVAL", "return redis.call('HINCRBY', KEYS[1], 'f', 1)", fmt.Sprint(keys)}, names, []string{strings.Repeat("f", bytes-250)})
+	}
+}
+
+// With 64 gateways, one request on each link is already a queue of over half a second.
+func TestASurgeOfLargeOrCrossingWritesLeavesNoneInDoubt(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ bytes, keys int }{"light": {24_000, 1}, "heavy": {33_000, 1}, "crossing": {12_000, 2}} {
+		for _, gateways := range []int{16, 64} {
+			t.Run(fmt.Sprint(name, " through ", gateways), func(t *testing.T) {
+				r := newRush(t, gateways, format.Latest)
+				r.start(r.large(c.bytes, c.keys), 1, fourfoldSurge...)
+				r.finish()
+				if share, _ := r.served(2*time.Second, 4*time.Second); share < 0.9 {
+					t.Errorf("%.2f of the capacity was served", share)
+				}
+			})
+		}
+		t.Run(name+" all at once", func(t *testing.T) {
+			r := newRush(t, 16, format.Latest)
+			r.start(r.large(c.bytes, c.keys), 1, phase{100, 50 * ms})
+			r.finish()
+		})
+	}
+}
+
+// The other gateways' clients await their replies, so they are never refused. They keep the nodes full all the same.
+func TestGatewaysThatRefuseKeepTheirShare(t *testing.T) {
+	r := newRush(t, 16, format.Latest)
+	others := make([]*conn, 768)
+	for i := range others {
+		others[i] = r.dialFrom(r.clients, r.fronts[4+i%12].Name()+":6379")
+	}
+	r.fronts = r.fronts[:4]
+	r.start(rushIncrement, 4, phase{0.1, time.Second}, phase{2, 3 * time.Second})
+	for i, c := range others {
+		var command resp.Writer
+		command.Strings("SET", fmt.Sprint("other", i), strings.Repeat("v", rushCommandBytes-150))
+		r.clients.Go(func() {
+			r.clients.Sleep(500*ms + time.Duration(i)*ms)
+			for replies, err := bufio.NewReader(c), error(nil); err == nil && r.unanswered > 0; _, err = replies.ReadString('\n') {
+				_, _ = c.Write(command.Buf) // a failure shows in the reply
+			}
+		})
+	}
+	r.finish()
+	if share, _ := r.served(2*time.Second, 4*time.Second); share < 0.2 {
+		t.Errorf("a quarter of the gateways were served %.2f of the capacity", share)
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// From format level 5, a link that has requests in flight sends ONCE.LOAD behind rate, which has no tag. The node
+// From format level 5, a link that has requests in flight sends ONCE.LOAD behind rate shed, which has no tag. The node
 // answers with a Room. A gateway sizes its windows by that, and no write's safety rests on it.
 
 const (
@@ -22,18 +22,24 @@ const (
 type Load struct {
 	Behind int // the clients that have had to wait for long
 	Rate   int // the weight of the requests that are answered in a second
+	Shed   int // the same if the link's gateway is refusing commands, and else 0
 }
 
 // Words returns the command that reports it.
 func (l Load) Words() []string {
-	return []string{"ONCE.LOAD", fmt.Sprint(l.Behind), fmt.Sprint(l.Rate)}
+	return []string{"ONCE.LOAD", fmt.Sprint(l.Behind), fmt.Sprint(l.Rate), fmt.Sprint(l.Shed)}
 }
 
-// ParseLoad reads the two arguments of that command.
-func ParseLoad(behind, rate []byte) (l Load, ok bool) {
-	b, isNumber := Number(behind)
-	r, ok := Number(rate)
-	return Load{int(b), int(r)}, ok && isNumber && max(b, r) <= MaxLoad
+// ParseLoad reads the three arguments of that command.
+func ParseLoad(args [][]byte) (l Load, ok bool) {
+	for i, field := range [...]*int{&l.Behind, &l.Rate, &l.Shed} {
+		n, ok := Number(args[i])
+		if !ok || n > MaxLoad {
+			return l, false
+		}
+		*field = int(n)
+	}
+	return l, true
 }
 
 // Room is what a node says of all its links.
@@ -44,9 +50,12 @@ type Room struct {
 	Saving time.Duration
 }
 
+// Sheds reports that most of the node's work is for gateways that are refusing commands.
+func (r Room) Sheds() bool { return 2*r.Shed > r.Rate }
+
 // String returns the text of the node's reply.
 func (r Room) String() string {
-	return fmt.Sprintf(roomStart+"%d %d %d %d", r.Behind, r.Rate, r.Links, r.Saving.Microseconds())
+	return fmt.Sprintf(roomStart+"%d %d %d %d %d", r.Behind, r.Rate, r.Shed, r.Links, r.Saving.Microseconds())
 }
 
 // IsRoom reports whether a simple string is such a reply.
@@ -54,7 +63,7 @@ func IsRoom(text []byte) bool { return bytes.HasPrefix(text, []byte(roomStart)) 
 
 // ParseRoom undoes String.
 func ParseRoom(text []byte) (r Room, err error) {
-	_, err = fmt.Sscanf(string(text), roomStart+"%d %d %d %d", &r.Behind, &r.Rate, &r.Links, &r.Saving)
+	_, err = fmt.Sscanf(string(text), roomStart+"%d %d %d %d %d", &r.Behind, &r.Rate, &r.Shed, &r.Links, &r.Saving)
 	r.Saving *= time.Microsecond
 	return r, err
 }

@@ -51,12 +51,13 @@ func (l *loads) addUp(now host.Instant) {
 		case age < loadLife:
 			l.sum.Behind += r.Behind
 			l.sum.Rate += r.Rate
+			l.sum.Shed += r.Shed
 		}
 	}
 }
 
 func (s *session) onceLoad(args [][]byte) bool {
-	load, ok := once.ParseLoad(args[1], args[2])
+	load, ok := once.ParseLoad(args[1:])
 	if !ok {
 		s.Out.Error("ERR that is no report of a link's load")
 		return true

@@ -72,6 +72,8 @@ func (t *Turns) Excuse(fault time.Duration, began host.Instant) {
 	*o = overload{excusedAt: t.Now, ExcusedUntil: max(o.ExcusedUntil, until)}
 }
 
+func (t *Turns) endExcuse() { t.Overload.ExcusedUntil = min(t.Overload.ExcusedUntil, t.Now) }
+
 // Refuses reports that the worker has lately begun to refuse a client that was behind.
 func (t *Turns) Refuses() bool { return t.Now < t.Overload.refusesUntil && t.MayRefuse() }
 
@@ -145,7 +147,7 @@ func (t *Turns) reviewExcuse(c *Waiter, in Input) {
 	}
 	t.countAsBehind(c)
 	if t.Now < o.CrowdedUntil {
-		o.ExcusedUntil = t.Now
+		t.endExcuse()
 	}
 }
 

@@ -35,6 +35,7 @@ const (
 type Turns struct {
 	*base.Thread
 	Overload   overload
+	Sharing    sharing
 	ReplySizes replySizes
 
 	Line      Line

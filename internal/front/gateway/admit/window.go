@@ -14,6 +14,7 @@ import (
 // Work is counted by weight: the bytes of a request and of the reply that it is expected to get. Each queue has a window
 // for its light requests, so that a hot partition fills only its own. Their sizes follow their link's credit (credit.go).
 // Heavy ones are bounded by the network, so they share their link's window. So do light ones while it is congested.
+// The sizes of that window and of the crossings' are divided among all gateways (sharing.go).
 //
 // A transaction or script that may publish is not over until its messages are posted, and counts for that long. Those have
 // a window of their own, so that a channel's home which is slow or out holds up no other command. The heavy ones have
@@ -89,6 +90,7 @@ type Window struct {
 	OfMail bool       // its requests count until their messages are posted
 	Stage  *mailStage // nil unless they are also heavy
 	opened bool       // it is among its worker's
+	pace   pace       // unless it has a credit
 }
 
 // HasRoomIn leaves out whether others are waiting, which IsFull asks too.
@@ -103,23 +105,34 @@ func (t *Turns) HasRoomIn(win *Window) bool {
 func (t *Turns) SizeOf(win *Window) int {
 	switch {
 	case win.OfAll:
-		return min(leastOfAllCrossings+3*t.Lately(&win.Line), mostHeavy) // less, since a take-back queues too
+		return t.sharedSize(win, leastOfAllCrossings, 3) // less, since a take-back queues too
 	case win.Stage != nil:
-		return min(win.Stage.Least+t.Lately(&win.Line), mostHeavy)
+		return t.sharedSize(win, win.Stage.Least, 1)
 	case win.Pressure == nil:
-		return min(LeastHeavy+2*t.Lately(&win.Line), mostHeavy)
+		return t.sharedSize(win, LeastHeavy, 2)
 	case win.Count >= MostCrossings:
 		return 0
 	}
-	return min(win.Pressure.least(t.Now)+2*t.Lately(&win.Line), mostHeavy)
+	return t.sharedSize(win, win.Pressure.least(t.Now), 2)
 }
 
 // StuckAfter is how long a window may go without an answer before that is taken for an outage.
-func (win *Window) StuckAfter(timeout time.Duration) time.Duration {
+func (t *Turns) StuckAfter(win *Window) time.Duration {
+	usual := t.Config.Timeout / 4
 	if win.Stage != nil { // each of two nodes saves it in turn
-		return timeout / 2
+		usual *= 2
 	}
-	return timeout / 4
+	if t.MakeACrowd(t.Waiting) || t.Now < t.Overload.CrowdedUntil { // a window that holds one request moves once in that time
+		return max(usual, min(2*win.answerTime(), t.Config.Timeout))
+	}
+	return usual
+}
+
+func (win *Window) answerTime() time.Duration {
+	if win.Credit != nil {
+		return win.Credit.answerTime
+	}
+	return win.pace.answerTime
 }
 
 // IsFull reports whether a newcomer has to wait.
@@ -166,11 +179,13 @@ func (t *Turns) release(win *Window, weight int) {
 }
 
 // NoteMoved counts an answer, by which the window grows.
-func (t *Turns) NoteMoved(win *Window, weight int) {
-	win.MovedAt = t.Now
+func (t *Turns) NoteMoved(win *Window, weight int, took time.Duration) {
+	p := &win.pace
+	p.answerTime, win.MovedAt = t.blend(p.answerTime, took, t.Now.Sub(win.MovedAt)), t.Now
+	p.done.Add(weight, t.Now, p.span(t))
 	win.Done.Add(weight, t.Now, t.Period())
 	for _, sum := range win.Stage.Sums() {
-		t.NoteMoved(sum, weight)
+		t.NoteMoved(sum, weight, took)
 	}
 }
 
@@ -203,5 +218,5 @@ func (win *Window) OfCrossings() bool { return win.OfAll || win.OfHome }
 
 // IsCrowded reports whether a crowd waits for a window through which others get.
 func (t *Turns) IsCrowded(win *Window) bool {
-	return win.Waiting >= t.Crowd() && t.MayRefuse() && t.Now.Sub(win.MovedAt) < t.Config.Timeout/4
+	return t.MakeACrowd(win.Waiting) && t.MayRefuse() && t.Now.Sub(win.MovedAt) < t.StuckAfter(win)
 }

@@ -274,6 +274,8 @@ func (c *client) crossingDestination(st *step, bytes int, writes bool) (*queue.Q
 		return nil, nil, weight
 	case w.turns.IsFull(all) && !c.hasTurnIn(all) && !c.hasReached(win) && !c.hasReached(mailing):
 		win = all
+	case home.OpensRoute(&s) && c.hasTurnIn(all): // it may have waited for too long
+		win = all
 	case home.OpensRoute(&s):
 		return nil, nil, weight
 	case c.mayMail(st) && !c.hasTurnIn(win) && !w.turns.IsFull(win):

@@ -22,15 +22,16 @@ func (c *client) refusesBehindRead(st *step) bool {
 	return true
 }
 
-// hasWaitedLong reports that the next command has been held for so long that it may be too late to start.
+// hasWaitedLong reports that the next command has been held for so long that it may be too late to start. That
+// includes the time for which the command before it was.
 func (c *client) hasWaitedLong() bool {
 	w := c.worker
-	return c.held.ended >= w.Now && w.Now.Sub(c.held.began) > w.AnswerTime()
+	return c.held.ended >= w.Now && c.due().Sub(w.Now) < c.Timeout()-w.AnswerTime()
 }
 
 // startsTooLate reports whether a write might well be unanswered at its timeout.
-func (c *client) startsTooLate(q *queue.Queue, st *step) bool {
-	return (st.spec.Write || st.spec.Name == "exec") && c.dueIn(q).Sub(c.worker.Now) < q.TimeNeeded()
+func (c *client) startsTooLate(q *queue.Queue, win *admit.Window, st *step) bool {
+	return (st.spec.Write || st.spec.Name == "exec") && c.dueIn(q).Sub(c.worker.Now) < q.TimeNeeded(win)
 }
 
 // soundsBacklog reports whether to read ahead, so that fallsBehind will know how much the client has sent.

@@ -80,7 +80,7 @@ func (c *client) pass(q *queue.Queue, win *admit.Window, st *step, weight int, i
 			}
 		}
 	}
-	if c.hasWaitedLong() && c.startsTooLate(q, st) {
+	if c.hasWaitedLong() && c.startsTooLate(q, win, st) {
 		return c.turnAway(st)
 	}
 	return starts
@@ -128,22 +128,22 @@ func (c *client) destination(st *step) (q *queue.Queue, win *admit.Window, weigh
 // awaitWindow is admit for a command whose window has no room for it.
 func (c *client) awaitWindow(q *queue.Queue, win *admit.Window, st *step, weight int) verdict {
 	w, timeout := c.worker, c.worker.Config.Timeout
-	w.turns.NoteLimited(&q.Link.Credit)
-	moving := w.Now.Sub(win.MovedAt) < win.StuckAfter(timeout)
+	w.turns.NoteLimited(&q.Link.Credit, win)
+	moving := w.Now.Sub(win.MovedAt) < w.turns.StuckAfter(win)
 	until, end := c.startsBy(q, win), expires
 	// Heavy mail goes from line to line, so a short one does not show that there is no overload.
-	if moving && w.turns.MayRefuse() && (win.Waiting >= w.turns.Crowd() || win.Stage != nil || win.Pressure == nil && w.Now.Sub(win.Since) >= timeout/2) {
+	if moving && w.turns.MayRefuse() && (w.turns.MakeACrowd(win.Waiting) || win.Stage != nil || win.Pressure == nil && w.Now.Sub(win.Since) >= timeout/2) {
 		until, end = c.dueIn(q).Add(-w.AnswerTime()), overloads
 	}
 	refuses := w.turns.Refuses()
 	switch {
-	case !moving && q.Head == nil && !win.OfCrossings() && (!refuses || win != &q.Link.Credit.Gate): // it is other partitions that are stuck
+	case !moving && q.Head == nil && !q.Link.Lags() && !win.OfCrossings() && (!refuses || win != &q.Link.Credit.Gate): // it is other partitions that are stuck
 		return starts
 	case w.Now >= until:
 		return end
 	case c.waitedOutAnOutage(q):
 		return expires
-	case !refuses && w.Now.Sub(win.MovedAt) >= win.StuckAfter(timeout)/2: // it may be an outage, and no overload
+	case !refuses && w.Now.Sub(win.MovedAt) >= w.turns.StuckAfter(win)/2: // it may be an outage, and no overload
 	case c.fallsBehind(st), !refuses && c.waiting.Line != &win.Line && w.turns.TooLong(&win.Line, weight):
 		return c.turnAway(st)
 	case w.Config.RefuseAfter > 0: // so that it is found to be behind even where it stands

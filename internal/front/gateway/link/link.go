@@ -195,6 +195,7 @@ func (l *Link) fail(why error) {
 	l.trouble, a.Trouble, l.redialAt, l.redial = why, why, a.Now.Add(l.redial), min(max(2*l.redial, firstRedial), longest)
 	followed := l.Identified
 	l.Identified, l.Intake = false, intake{}
+	l.Credit.ForgetReport()
 	l.Socket, l.Out, l.Up, l.greeted, l.version, l.refollowAt, l.QuietSince, l.Pinged = nil, base.Outbox{}, false, false, 0, 0, 0, false
 	a.traffic.LoseLink(l)
 	if a.InNode && a.Listener == (deaf{}) && !a.traffic.Needs(l) {
@@ -260,7 +261,7 @@ func (l *Link) finish() {
 	}
 	now, wasFull := l.Nodes.Now, l.Out.Blocked
 	l.Writes++
-	if l.Credit.Gate.Load > 0 {
+	if l.Credit.Gate.Load > 0 || l.Nodes.board.Turns.WantsReports() {
 		l.reportLoad()
 	}
 	l.tellBeat()
@@ -316,8 +317,8 @@ func (l *Link) listen() error {
 	heard, readErr := l.Socket.Fill()
 	came := len(l.Socket.Input()) - had
 	if heard {
-		if a := l.Nodes; l.QuietSince != 0 && l.Flying > 0 && a.Now.Sub(l.QuietSince) >= max(a.Period(), a.Config.RefuseAfter) {
-			a.board.Turns.Excuse(a.Now.Sub(l.QuietSince), l.QuietSince) // the node has stalled, or this gateway has
+		if l.QuietSince != 0 && l.Flying > 0 {
+			l.Nodes.board.Turns.NoteSilence(&l.Credit, l.QuietSince)
 		}
 		l.QuietSince, l.Pinged = 0, false
 	}
@@ -351,7 +352,7 @@ func (l *Link) hear(input []byte) (n int, err error) {
 	switch first, rest, _ := resp.CutElement(reply); {
 	case first.Kind == '-' && l.greeted && bytes.HasPrefix(first.Text, []byte("CLUSTERDOWN")):
 		l.refollowAt, l.Nodes.Trouble = l.Nodes.Now.Add(refollowTime), errors.New(string(first.Text))
-		if !l.Identified {
+		if l.Credit.ForgetReport(); !l.Identified {
 			l.Nodes.board.Cluster.with(func(p *public.Pin) { p.Missed(l.Addr) })
 			break
 		}

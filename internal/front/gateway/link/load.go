@@ -15,6 +15,12 @@ func (l *Link) reportLoad() {
 	}
 }
 
+// Lags reports that the node is slow to read the link, so that more requests would only wait behind the others.
+func (l *Link) Lags() bool {
+	t := l.Nodes.board.Turns
+	return t.Lag(&l.Credit) >= t.Period() || l.Pinged && t.AmongMany()
+}
+
 func (l *Link) hearRoom(text []byte) error {
 	room, err := once.ParseRoom(text)
 	if err == nil {

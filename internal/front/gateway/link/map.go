@@ -59,7 +59,7 @@ func (a *Nodes) learn(from *Link, reply []byte) error {
 	a.version = max(a.version, news.version)
 	resume := a.traffic.Reroute(from, news, fresh, whole)
 	if fresh {
-		a.Level = news.level
+		a.Level, a.board.Turns.Sharing.Reported = news.level, news.level >= format.Level5
 		a.shareNodes()
 		a.reviewGrants()
 	}

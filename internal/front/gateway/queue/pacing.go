@@ -21,7 +21,7 @@ const (
 
 // silent reports whether a partition's queue has long waited for an answer.
 func (q *Queue) silent() bool {
-	return q.Late || q.Head != nil && q.Account.Now.Sub(max(q.AnsweredAt, q.Head.queuedAt)) >= q.Account.Config.Timeout/4
+	return q.Late || q.Head != nil && q.Account.Now.Sub(max(q.AnsweredAt, q.Head.queuedAt)) >= q.Account.Turns.StuckAfter(&q.Account.allCrossings)
 }
 
 // isOut reports whether a partition leaves even the gateway's own probes unanswered, or has let a request time out.
@@ -84,6 +84,7 @@ func (a *Account) nextLook() host.Instant { return a.Now.Add(min(probeTime, a.Pe
 func (q *Queue) loadCrossing(r *Request) {
 	a, x := q.Account, r.Crossing
 	win, all := q.CrossingWindow(), a.WindowOfAll()
+	a.Turns.NoteShared()
 	if r.CountAgainst(win, a.Pool.WeighCrossing(&x.Span, r.Kind, len(r.Buf)), a.Now); !q.silent() {
 		x.weight, x.crowded = r.Weight, a.Turns.IsCrowded(win) || a.Turns.IsCrowded(all)
 		all.Burden(x.weight, a.Now)
@@ -120,6 +121,14 @@ func (r *Request) takeBackAt() host.Instant {
 	return min(lastCall, due.Add(-min(savesToTakeBack*save, a.Config.Timeout/2)))
 }
 
+// isOnlyQueued reports that a crossing's answer is likelier to come in time than that to taking it back, which would wait
+// in the same queue. Its own would then be ignored.
+func (r *Request) isOnlyQueued() bool {
+	a := r.Crossing.Account
+	lag := a.Turns.Lag(&r.Queue.Link.Credit)
+	return r.sentAt != 0 && lag >= a.Period() && (r.timeAway(a.Now) < 2*lag || r.Client.DueOf(r).Sub(a.Now) < lag)
+}
+
 // mindCrossings is a lane's look at those that have waited.
 func (q *Queue) mindCrossings() {
 	a := q.Account
@@ -147,6 +156,8 @@ func (q *Queue) mindCrossings() {
 		case r.Number == 0:
 			q.remove(r)
 			r.Client.Fail(r, home.refusalOfLateCrossing(r.Crossing))
+		case !r.Crossing.TakenBack && r.isOnlyQueued():
+			q.wakeBy(a.nextLook())
 		case !r.Crossing.TakenBack && !q.skipping && q.recall.last == 0:
 			r.Crossing.TakenBack = true
 			q.rewindCalmly()
@@ -157,8 +168,7 @@ func (q *Queue) mindCrossings() {
 
 // noteCrossed is NoteAnswer for the window of all. A home that is slow to answer has been given too many, whatever they weigh.
 func (a *Account) noteCrossed(r *Request) {
-	a.allCrossings.MovedAt = a.Now
-	a.allCrossings.Done.Add(r.Crossing.weight, a.Now, a.Period())
+	a.Turns.NoteMoved(&a.allCrossings, r.Crossing.weight, r.timeAway(a.Now))
 	if r.window == nil || r.window.Waiting == 0 || !a.Turns.MayRefuse() {
 		return
 	}

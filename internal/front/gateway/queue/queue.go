@@ -402,6 +402,7 @@ func (q *Queue) finish(r *Request, a *once.Answer) {
 	case once.Open:
 		q.ID, _ = once.Number(reply)
 		q.Floor, q.nextNumber, q.opening, q.recall = 1, 1, false, recall{}
+		q.refuseAfterOpening(r)
 	case once.Write:
 		if q.Floor = r.Number + 1; len(reply) > keptReplyBytes {
 			q.floorAt = q.Account.Now.Add(floorTime)

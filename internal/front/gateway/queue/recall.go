@@ -257,7 +257,7 @@ func (q *Queue) refuseWithin(left time.Duration, why string) (refused bool) {
 		if c == nil || spared[c] {
 			continue
 		}
-		if spared[c] = r.Pop != nil || r.IsPart() || c.DueOf(r).Sub(a.Now) >= left; !spared[c] && r.Writes() {
+		if spared[c] = r.Number != 0 || r.Pop != nil || r.IsPart() || c.DueOf(r).Sub(a.Now) >= left; !spared[c] && r.Writes() {
 			q.remove(r)
 			c.Fail(r, why)
 			refused = true

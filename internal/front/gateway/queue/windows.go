@@ -1,10 +1,12 @@
 package queue
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"example.com/baton/internal/front/gateway/admit"
+	"example.com/baton/internal/front/gateway/errtext"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/platform/host"
@@ -57,6 +59,9 @@ func (q *Queue) Load(r *Request, weight int) {
 	} else {
 		r.CountAgainst(q.WindowFor(weight), weight, q.Account.Now)
 	}
+	if weight >= admit.HeavyWeight {
+		q.Account.Turns.NoteShared()
+	}
 }
 
 // CountAgainst adds a request to the load of a window.
@@ -74,13 +79,25 @@ func (p *Pool) Unload(r *Request) {
 }
 
 // TimeNeeded is how much of its timeout a write that has had to wait must have left, if it is to start here.
-func (q *Queue) TimeNeeded() time.Duration {
+func (q *Queue) TimeNeeded(win *admit.Window) time.Duration {
 	var oldest time.Duration
 	if r := q.Head; r != nil && r.sentAt != 0 && !q.Upset {
 		oldest = q.Account.Now.Sub(r.sentAt)
 	}
-	return q.Account.Turns.TimeNeeded(&q.Link.Credit, oldest)
+	return q.Account.Turns.TimeNeeded(&q.Link.Credit, win, oldest)
 }
+
+// refuseAfterOpening is given the answered request for an id. In an overload, the writes that have waited for it may have
+// too little time left. None has a number yet.
+func (q *Queue) refuseAfterOpening(open *Request) {
+	a := q.Account
+	if took := open.timeAway(a.Now); took >= a.Period() {
+		q.refuseWithin(a.Turns.TimeNeeded(&q.Link.Credit, &q.light, took), errtext.Overloaded)
+	}
+}
+
+// timeAway is that since its last sending.
+func (r *Request) timeAway(now host.Instant) time.Duration { return now.Sub(cmp.Or(r.sentAt, now)) }
 
 func (r *Request) trip() admit.Trip {
 	switch {
@@ -101,7 +118,7 @@ func (p *Pool) NoteAnswer(r *Request, replyBytes int) {
 		if win.Credit != nil && r.sentAt != 0 {
 			p.Turns.NoteAnswer(win, r.Weight, r.trip(), p.Now.Sub(r.sentAt))
 		} else {
-			p.Turns.NoteMoved(win, r.Weight)
+			p.Turns.NoteMoved(win, r.Weight, r.timeAway(p.Now))
 		}
 		if r.shared {
 			replyBytes /= sharedFraction
