@@ -145,8 +145,11 @@ func TestGatewayRules(t *testing.T) {
 			timedOut, {Kind: check.KindCalm, Source: "x", Sent: 2010e6, Got: 2050e6}, atOnce,
 		}, check.RuleAnswered},
 
-		"a pop outlasts an outage":  {[]check.Event{outage, push, latePop}, ""},
-		"it is late with no fault":  {[]check.Event{push, latePop}, check.RulePrompt},
+		"a pop outlasts an outage": {[]check.Event{outage, push, latePop}, ""},
+		"it is late with no fault": {[]check.Event{push, latePop}, check.RulePrompt},
+		"a slow disk may have answered since": {
+			[]check.Event{with(fault(1000, 9000), func(e *check.Event) { e.Note = check.SlowDisk }), push, refusedAround3, popAt3}, "",
+		},
 		"it is sent into an outage": {[]check.Event{fault(1000, 9000), push, refusedAround3, popAt3}, check.RulePrompt},
 		"it was sent before one, in a pipeline": {[]check.Event{
 			fault(1000, 9000), push, relayed("x", 2000, 1000, "GET a", unavailable), relayed("x", 2000, 8000, "BLPOP q 1", []any{"q", "<1>"}), refusedAround3,

@@ -17,7 +17,8 @@ func (k *checker) mayBeLate(pop *call, start, until, allowed int64) bool {
 }
 
 // mayHaveGoneOut reports whether a pop's partition can have gone out after the pop's turn had come, and by some time.
-// That takes a fault. If it was out already, and so the same gateway refused a write, it takes a change of faults.
+// That takes a fault. If it was out already, and so the same gateway refused a write, it takes a change of faults,
+// or a slow disk, with which the partition comes back at each sync.
 // That write must be older than the pop's earliest start: it waits for earlier pops, but not for other calls.
 func (k *checker) mayHaveGoneOut(pop *call, start, until, by int64) bool {
 	turn := until - blocksFor(pop)
@@ -29,7 +30,7 @@ func (k *checker) mayHaveGoneOut(pop *call, start, until, by int64) bool {
 			return false
 		}
 		return !k.awaitedARead(c, pop) && !slices.ContainsFunc(k.faults.spans, func(f *call) bool {
-			return c.sent <= f.sent && f.sent <= by || c.sent <= f.got && f.got <= by
+			return c.sent <= f.sent && f.sent <= by || c.sent <= f.got && (f.got <= by || f.Note == SlowDisk && f.sent <= by)
 		})
 	})
 }

@@ -59,8 +59,8 @@ const (
 	KindFinished Kind = "finished"
 )
 
-// FullDisk is the Note of that fault.
-const FullDisk = "fault: full disk"
+// FullDisk and SlowDisk are the Notes of those faults.
+const FullDisk, SlowDisk = "fault: full disk", "fault: slow disk"
 
 // Event is one line of a record. Times are nanoseconds on the source's clock.
 // A connection's calls stand in the order sent; other order does not matter, so

@@ -195,7 +195,7 @@ func hangReads(c *cluster, s *server) {
 func slowDisk(c *cluster, s *server) {
 	extra := c.anyUpTo(600*time.Millisecond, 4)
 	s.Disk().SyncLatency += extra
-	c.forAWhile("fault: slow disk", func() { s.Disk().SyncLatency -= extra }, s)
+	c.forAWhile(check.SlowDisk, func() { s.Disk().SyncLatency -= extra }, s)
 }
 
 func fillDisk(c *cluster, s *server) {
