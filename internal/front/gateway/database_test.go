@@ -87,3 +87,19 @@ func TestFlushAllOutlastsASlowCheckOfTheMap(t *testing.T) {
 	}
 	c.says("FLUSHALL", "+OK", "GET k", "_")
 }
+
+// Its pulse keeps it in office for 1.2 s, and by then a second check of the map has begun to dial it.
+func TestFlushAllOutlastsAStarvedController(t *testing.T) {
+	w, _, _ := newSparseWorld(t)
+	controller, checker := w.machines[w.settle().Controller[1]-'0'], w.machines[6]
+	w.ask(admin.Request{Op: admin.OpMove, Partition: 0, Node: checker.Name()})
+	w.pass(2000 * ms)
+	w.ask(admin.Request{Op: admin.OpDrain, Node: controller.Name()})
+	w.pass(2000 * ms)
+	if s := w.settle(); s.Partitions[0].Active == controller.Name() || s.Controller != controller.Name() {
+		t.Fatalf("%s is the controller, and %s would check", s.Controller, s.Partitions[0].Active)
+	}
+	c := w.dial().says("SET k v", "+OK")
+	controller.Process().Starve()
+	c.says("FLUSHALL", "+OK", "GET k", "_")
+}

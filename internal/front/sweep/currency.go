@@ -14,13 +14,16 @@ import (
 // ErrUnchecked refuses a FLUSHALL that could miss a database.
 const ErrUnchecked = "TRYAGAIN This node cannot check its map with the controller, so nothing was flushed"
 
+// successionPoll is how often a check looks whether the controller that it has asked still is that.
+const successionPoll = 20 * time.Millisecond
+
 // currency lets a node learn that its map is at least as new as any that a client has, by asking the controller.
 type currency struct {
 	doubted atomic.Bool // the last check failed
 	// One thread checks at a time, for all that came before it began. checks counts those that have begun.
 	checker turnstile
 	checks  atomic.Uint64
-	spare   *controllerConn
+	spare   atomic.Pointer[controllerConn]
 }
 
 type controllerConn struct {
@@ -48,17 +51,35 @@ func (sv *Service) CatchUpWithMap() (current bool) {
 	return ok
 }
 
+// controllersVersion turns to a new controller as soon as there is one, since a dial of one that is stuck takes seconds to fail.
 func (sv *Service) controllersVersion() (version uint64, ok bool) {
 	t := sv.tenures.Load()
 	controller := t.Node(sv.env.Controller())
 	if controller == nil || controller.ID == t.self {
 		return 0, controller != nil
 	}
-	c := sv.currency.spare
-	if sv.currency.spare = nil; c != nil && c.node != controller.ID {
+	var answer struct {
+		version uint64
+		ok      bool
+	}
+	answered := sv.env.Host.NewSignal()
+	sv.env.Host.Go(func() {
+		answer.version, answer.ok = sv.askController(controller, t.Index)
+		answered.Notify()
+	})
+	for !answered.Wait(successionPoll) {
+		if now := sv.env.Controller(); now != 0 && now != controller.ID {
+			return sv.controllersVersion()
+		}
+	}
+	return answer.version, answer.ok
+}
+
+func (sv *Service) askController(controller *partmap.Node, known uint64) (version uint64, ok bool) {
+	if c := sv.currency.spare.Swap(nil); c != nil && c.node != controller.ID {
 		_ = c.Close()
 	} else if c != nil {
-		if version, ok = sv.askVersion(c, t.Index); ok { // else it may only have been closed as idle
+		if version, ok = sv.askVersion(c, known); ok { // else it may only have been closed as idle
 			return version, true
 		}
 	}
@@ -67,7 +88,7 @@ func (sv *Service) controllersVersion() (version uint64, ok bool) {
 		return 0, false
 	}
 	conn.SetTimeout(partition.ParkTime / 2)
-	return sv.askVersion(&controllerConn{conn, controller.ID}, t.Index)
+	return sv.askVersion(&controllerConn{conn, controller.ID}, known)
 }
 
 // askVersion takes the connection over.
@@ -82,10 +103,8 @@ func (sv *Service) askVersion(c *controllerConn, known uint64) (version uint64, 
 		}
 		version, err = strconv.ParseUint(string(e.Text), 10, 64)
 	}
-	if err != nil {
+	if err != nil || !sv.currency.spare.CompareAndSwap(nil, c) {
 		_ = c.Close()
-	} else {
-		sv.currency.spare = c
 	}
 	return version, err == nil
 }
