@@ -59,8 +59,11 @@ const (
 	KindFinished Kind = "finished"
 )
 
-// FullDisk and SlowDisk are the Notes of those faults.
-const FullDisk, SlowDisk = "fault: full disk", "fault: slow disk"
+// The Notes of the faults that some rules know.
+const (
+	FullDisk = "fault: full disk"
+	SlowDisk = "fault: slow disk"
+)
 
 // Event is one line of a record. Times are nanoseconds on the source's clock.
 // A connection's calls stand in the order sent; other order does not matter, so
