@@ -46,6 +46,27 @@ The release before this one takes any tracking connection for one that has cache
 The seeded test keeps caches as rueidis does, through ten kinds of fault, and compares them with the keys. It found that a push could follow the next local reply,
 since those share one buffer. It missed the planted read that does not wait for its watch, in two attempts, and that has a test of its own.
 
+## What it costs
+
+A plain command through a gateway runs 11 more instructions of 5,105 in pipelines, and 3 of 6,547 singly. The nodes' counts did not rise.
+
+`go run ./benchmarks invalidations` timed 5,000 connections, twice, on a busy machine: one core for three nodes, two for the gateway, and one for all the clients.
+Times are in ms, from a write's reply to each invalidation. The target is 10 at p99.
+
+| Readers of the key | Median | p99 | Valkey's median | Valkey's p99 |
+|--:|--:|--:|--:|--:|
+| 1 | 0.03, 0.04 | 3.3, 1.1 | 0.00 | 0.03, 0.01 |
+| 100 | 0.5 | 6.1, 5.4 | 0.4 | 3.9, 1.5 |
+| 1,000 | 7.1, 6.6 | **20, 25** | 7.0, 7.3 | 19, 18 |
+| 5,000 | 29, 26 | **68, 76** | 33, 32 | 69, 66 |
+
+So it is missed when a thousand share a key. Both servers take about 13 µs a reader, which suggests that the clients' one core is the limit. That was not checked.
+
+## The version
+
+redis-py and Jedis cache only from Redis 7.4, so Baton now reports that. A search of the sources of redis-py, kombu, Celery, BullMQ, Bull, ioredis and node-redis found no other test of 7.3 or 7.4,
+and rueidis reads only the first number.
+
 ## Before, and on a node
 
 rueidis and valkey-go send `CLIENT TRACKING ON OPTIN` as they connect, and give up if it fails. The first idea was to accept that, and refuse `CLIENT CACHING YES`.
