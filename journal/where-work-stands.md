@@ -51,6 +51,6 @@ About one simulated seed in 300 fails, and any change of timing deals the seeds 
 
 Not begun: eviction, the audit trail, a slow log that names the slow replica, and the cut of the manual. The dashboard's queries are tested, but it has not been opened in Grafana.
 
-[Client-side caching](client-caching.md) has had no tester, no load, and no run over TLS or on a crowded node. `INFO` lacks its fields, and `PUBSUB NUMPAT` counts its prefixes. A slow connection that follows two handovers to a gateway of v0.4.1 is not closed, so its cache goes stale.
+[Client-side caching](client-caching.md) has had no tester, no run beside an on-sale, and none over TLS. `INFO` lacks its fields, and `PUBSUB NUMPAT` counts its prefixes. If a gateway goes back to v0.4.1 after the upgrade's finish, which is not supported, a slow connection from two handovers earlier can reach it with a stale cache.
 
 [The standby](standby.md#what-is-left) has no `switchover`, no `rejoin`, and no short rollbacks for names. It has had no tester, and no run in the simulator or between real regions.

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -345,4 +346,41 @@ func TestTrackingBeginsWhenTheUpgradeIsFinished(t *testing.T) {
 	c.says("CLIENT CACHING YES", "+OK", "GET k", "_").isToldNothing()
 	w.dial().says("SET k 1", "+OK")
 	c.expect(invalidate("k"))
+}
+
+func TestARestoreInvalidatesWhatItMayHaveChanged(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	writer := w.dial().says("SET k old", "+OK")
+	b := w.backUp()
+	writer.says("SET k new", "+OK")
+	c := w.dial().tracks("").says("GET k", `$"new"`)
+	w.restore(b)
+	c.expect(invalidate("k"))
+	w.pass(5 * time.Second)
+	c.says("GET k", `$"old"`).isToldNothing()
+	writer.says("DEL k", ":1")
+	c.expect(invalidate("k"))
+}
+
+func TestACrowdedNodeCostsTrackedKeysBeforeSubscribers(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	const channel = "__keyspace@0__:k"
+	subscriber, c, padding := w.dial().says("SUBSCRIBE "+channel, "*[…"), w.dial().tracks("").says("GET k", "_"), strings.Repeat("x", 60<<10)
+	for i := range 300 { // which makes the gateway the greediest listener
+		c.says(fmt.Sprint("GET {k}", i, padding), "_")
+	}
+	dial := w.dialer("k")
+	for range 15 {
+		listener := dial().says("HELLO 3", "%…")
+		for i := range 3900 {
+			listener.send(fmt.Sprintf("LISTEN.TO PATTERN p%d* 1", i))
+		}
+		listener.expect(slices.Repeat([]string{"+OK"}, 3900)...)
+	}
+	c.expect(`>[$"invalidate" *[…`)
+	w.pass(3 * time.Second)
+	w.dial().says("SET k 1", "+OK", "PUBSUB NUMSUB "+channel, `*[$"`+channel+`" :1]`)
+	if subscriber.expect(message(channel, "set")); w.Stats().LinksLost > 0 {
+		t.Error("a link was lost")
+	}
 }
