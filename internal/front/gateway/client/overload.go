@@ -4,6 +4,7 @@ import (
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/gateway/admit"
 	"example.com/baton/internal/front/gateway/queue"
+	"example.com/baton/internal/platform/host"
 )
 
 func (c *client) fallsBehind(next *step) bool {
@@ -24,9 +25,11 @@ func (c *client) refusesBehindRead(st *step) bool {
 
 // hasWaitedLong reports that the next command has been held for so long that it may be too late to start. That
 // includes the time for which the command before it was.
-func (c *client) hasWaitedLong() bool {
-	w := c.worker
-	return c.held.ended >= w.Now && c.due().Sub(w.Now) < c.Timeout()-w.AnswerTime()
+func (c *client) hasWaitedLong() bool { return c.held.ended >= c.worker.Now && c.isLate(c.due()) }
+
+// isLate is that for a command whose timeout is known.
+func (c *client) isLate(due host.Instant) bool {
+	return due.Sub(c.worker.Now) < c.account.Nodes.Timeout-c.worker.AnswerTime()
 }
 
 // startsTooLate reports whether a write might well be unanswered at its timeout.

@@ -131,7 +131,7 @@ func (c *client) tryPlain(p *plainStep) (started bool) {
 	kind := admit.KindOf(st.slot, spec.Write)
 	weight := t.Weigh(kind, len(st.text))
 	due, worked := c.nextTimeout()
-	if w.Now >= due || !c.hasTurn() && c.needsTurn(st, weight) || !c.passesAtOnce(q.WindowFor(weight)) {
+	if c.isLate(due) || !c.hasTurn() && c.needsTurn(st, weight) || !c.passesAtOnce(q.WindowFor(weight)) {
 		return false
 	}
 	c.spend(st, weight)
@@ -149,7 +149,7 @@ func (c *client) tryPlain(p *plainStep) (started bool) {
 // passesAtOnce reports that pass would let a light command start.
 func (c *client) passesAtOnce(win *admit.Window) bool {
 	switch t := &c.worker.turns; {
-	case win.Credit == nil || c.hasWaitedLong():
+	case win.Credit == nil:
 		return false
 	case t.HasPlenty(win), c.hasTurn() && t.From == &win.Line:
 		return true
