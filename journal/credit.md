@@ -104,7 +104,7 @@ The nodes had their whole core in five runs. With consumers, 16 and 64 gateways 
 
 **Not built:** a time by which each write must start, with reports of overdue ones. Only a link that became twenty times slower needed those.
 
-**What it replaced** is only the limit of 2,048 requests and the doubling of light windows. We had guessed at 700 lines. The rule for a line that is too long stays, since clients that send one command at a time never flood. The windows of heavy requests and of transactions across partitions keep their fixed floors, **which still add up over gateways.** That was not measured.
+**What it replaced** is only the limit of 2,048 requests and the doubling of light windows. We had guessed at 700 lines. The rule for a line that is too long stays, since clients that send one command at a time never flood. The windows of heavy requests and of transactions across partitions kept their fixed floors, which [added up over gateways too](many-links.md).
 
 ## A partition that stays out
 
