@@ -50,7 +50,7 @@ func (r *regions) ship(own, peer operator) (kill func()) {
 	})
 	r.t.Cleanup(func() {
 		if kill(); r.t.Failed() {
-			r.t.Logf("a shipper:\n%s", local.LogTail(dir, 15))
+			r.t.Logf("a shipper:\n%s", local.LogTail(dir, 60))
 		}
 	})
 	return kill
