@@ -66,7 +66,7 @@ func LookAhead(errands []*Errand) {
 			keys.PrefetchDirectory(&e.Lookahead, e.Key)
 			if e.Bytes > 0 {
 				e.Copy.log.PrefetchRoom(e.Bytes + recordOverheadBytes)
-				e.Copy.tables.IDs.PrefetchReplies(e.ID)
+				e.Copy.tables.IDs.PrefetchID(e.ID)
 				keys.PrefetchUndo(&e.Lookahead)
 			}
 			e.Copy.mu.Unlock()
@@ -77,6 +77,7 @@ func LookAhead(errands []*Errand) {
 			keys.PrefetchSegment(&e.Lookahead)
 			if e.Bytes > 0 {
 				keys.PrefetchBlocks()
+				e.Copy.tables.IDs.PrefetchReplies(e.ID)
 			}
 			e.Copy.mu.Unlock()
 		}
@@ -118,7 +119,7 @@ func (e *Errand) prefetchRole() {
 	}
 	if e.Bytes > 0 {
 		c.log.PrefetchChunk()
-		c.tables.IDs.PrefetchID(e.ID)
+		c.tables.IDs.PrefetchSlot(e.ID)
 		prefetch.Write(&c.files, int(unsafe.Offsetof(c.files.Base))+1)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"time"
+	"unique"
 
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/record"
@@ -18,7 +19,7 @@ const (
 
 // Sweep reports whether it is time to look for Idle ids. If so it forgets those whose expiry is saved.
 func (rs *IDs) Sweep(now host.Instant, saved record.Index) (due bool) {
-	if now < rs.sweepAt || len(rs.byID) == 0 {
+	if now < rs.sweepAt || rs.byID.count == 0 {
 		return false
 	}
 	rs.sweepAt = now.Add(idleIDTime / 10)
@@ -75,7 +76,8 @@ func (rs *IDs) setExpired(q *requester, i record.Index) {
 }
 
 // Surplus returns the user's idlest id, if the user has as many as are allowed, and else 0.
-func (rs *IDs) Surplus(user string, most int) record.RequestID {
+func (rs *IDs) Surplus(name string, most int) record.RequestID {
+	user := unique.Make(name)
 	t := rs.tenants[user]
 	if t.live < most {
 		return 0
@@ -85,15 +87,15 @@ func (rs *IDs) Surplus(user string, most int) record.RequestID {
 			t.idlest = rs.byIdleness(user)
 		}
 		q := t.idlest[0]
-		if t.idlest = t.idlest[1:]; q.expired == 0 && q.usedMs == q.sinceMs && rs.byID[q.id] == q.requester {
+		if t.idlest = t.idlest[1:]; q.expired == 0 && q.usedMs == q.sinceMs && rs.byID.find(q.id) == q.requester {
 			rs.tenants[user] = t
 			return q.id
 		}
 	}
 }
 
-func (rs *IDs) byIdleness(user string) (ids []idleID) {
-	for _, q := range rs.byID {
+func (rs *IDs) byIdleness(user userName) (ids []idleID) {
+	for q := range rs.byID.all() {
 		if q.user == user && q.expired == 0 {
 			ids = append(ids, idleID{q, q.usedMs})
 		}

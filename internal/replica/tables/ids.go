@@ -2,9 +2,9 @@ package tables
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"sync/atomic"
+	"unique"
 	"unsafe"
 
 	"example.com/baton/internal/platform/host"
@@ -16,24 +16,27 @@ import (
 // record. So the table can be cut with the log, and a snapshot can store it as of the same record as the keys. A table
 // newer than the keys would confirm writes that were lost, and an older one would let writes run twice.
 type IDs struct {
-	recent  recentIDs
-	byID    map[record.RequestID]*requester
-	tenants map[string]tenant // by user
+	byID    directory
+	bytes   int64 // what the table takes
+	counted int64 // how much of that the node's total has
+	tenants map[userName]tenant
 	sweepAt host.Instant
-	bytes   int64         // what the table takes
-	counted int64         // how much of that the node's total has
 	memory  *atomic.Int64 // the node's total of bytes
 	ids     *atomic.Int64 // the node's total of ids
 }
 
+// userName is shared by all of a user's ids, so that its text stays in the cache.
+type userName = unique.Handle[string]
+
+// requester is one id's entry. A write needs the fields before id.
 type requester struct {
-	id      record.RequestID
 	first   uint64 // the number of replies[0]
 	replies []Reply
 	usedMs  int64
 	expired record.Index // 0 until it is
+	user    userName
+	id      record.RequestID
 	opened  record.Index
-	user    string
 }
 
 // Reply is the stored outcome of a write.
@@ -44,26 +47,6 @@ type Reply struct {
 }
 
 func (q *requester) next() uint64 { return q.first + uint64(len(q.replies)) }
-
-// recentIDs holds a few of the table's entries within the copy, where they come into the cache with it. Each worker of each
-// gateway has an id, and a look at the map takes several cache misses.
-type recentIDs struct {
-	ids        [4]record.RequestID
-	requesters [4]*requester
-	next       uint8 // to be replaced
-}
-
-func (rs *IDs) find(id record.RequestID) *requester {
-	r := &rs.recent
-	if i := slices.Index(r.ids[:], id); i >= 0 {
-		return r.requesters[i]
-	}
-	q := rs.byID[id]
-	if q != nil {
-		r.ids[r.next], r.requesters[r.next], r.next = id, q, (r.next+1)%uint8(len(r.ids))
-	}
-	return q
-}
 
 // keepText returns a record's reply. The commonest are spared an allocation on every copy.
 func keepText(r record.Record, b []byte) string {
@@ -101,10 +84,10 @@ func (rs *IDs) grow(bytes int64) {
 }
 
 func (rs *IDs) add(q *requester) {
-	if rs.byID == nil {
-		rs.byID, rs.tenants = map[record.RequestID]*requester{}, map[string]tenant{}
+	if rs.tenants == nil {
+		rs.tenants = map[userName]tenant{}
 	}
-	rs.byID[q.id], rs.recent = q, recentIDs{}
+	rs.byID.put(q)
 	rs.ids.Add(1)
 	rs.count(q, 1)
 	rs.grow(int64(unsafe.Sizeof(*q)))
@@ -114,19 +97,18 @@ func (rs *IDs) add(q *requester) {
 func (rs *IDs) remove(q *requester) {
 	rs.grow(-int64(unsafe.Sizeof(*q)))
 	rs.charge(q.replies, -1)
-	delete(rs.byID, q.id)
+	rs.byID.delete(q.id)
 	rs.ids.Add(-1)
 	rs.count(q, -1)
-	rs.recent = recentIDs{}
 }
 
 // note takes the outcome in record i.
 func (rs *IDs) note(i record.Index, r record.Record, saved record.Index) {
 	var o record.Outcome
 	o.Decode(r)
-	switch q := rs.find(o.ID); {
+	switch q := rs.byID.find(o.ID); {
 	case o.Step == record.Opened:
-		rs.add(&requester{id: o.ID, user: string(o.Text), opened: i, first: 1, usedMs: r.TimeMs()})
+		rs.add(&requester{id: o.ID, user: unique.Make(string(o.Text)), opened: i, first: 1, usedMs: r.TimeMs()})
 	case q == nil: // a restore drops the table
 	case o.Step == record.Expired:
 		rs.setExpired(q, i)
@@ -174,7 +156,7 @@ func (q *requester) through(i record.Index) int {
 }
 
 func (rs *IDs) cut(keep record.Index) {
-	for _, q := range rs.byID {
+	for _, q := range slices.Collect(rs.byID.all()) {
 		if q.opened > keep {
 			rs.remove(q)
 			continue
@@ -188,7 +170,7 @@ func (rs *IDs) cut(keep record.Index) {
 }
 
 func (rs *IDs) sorted() []*requester {
-	return slices.SortedFunc(maps.Values(rs.byID), func(a, b *requester) int { return cmp.Compare(a.id, b.id) })
+	return slices.SortedFunc(rs.byID.all(), func(a, b *requester) int { return cmp.Compare(a.id, b.id) })
 }
 
 // at returns the table as of a record at or after the saved point.
@@ -197,7 +179,7 @@ func (rs *IDs) at(i record.Index) (all []record.Requester) {
 		if q.opened > i || q.expired != 0 && q.expired <= i {
 			continue
 		}
-		stored := record.Requester{ID: q.id, User: q.user, UsedMs: q.usedMs, First: q.first}
+		stored := record.Requester{ID: q.id, User: q.user.Value(), UsedMs: q.usedMs, First: q.first}
 		for _, r := range q.replies[:q.through(i)] {
 			stored.Replies, stored.TimesMs = append(stored.Replies, r.Text), append(stored.TimesMs, r.timeMs)
 		}
@@ -209,10 +191,10 @@ func (rs *IDs) at(i record.Index) (all []record.Requester) {
 // reset replaces the table by a snapshot's.
 func (rs *IDs) reset(all []record.Requester) {
 	rs.memory.Add(-rs.counted)
-	rs.ids.Add(-int64(len(rs.byID)))
+	rs.ids.Add(-int64(rs.byID.count))
 	*rs = IDs{memory: rs.memory, ids: rs.ids}
 	for _, stored := range all {
-		q := &requester{id: stored.ID, user: stored.User, usedMs: stored.UsedMs, first: stored.First}
+		q := &requester{id: stored.ID, user: unique.Make(stored.User), usedMs: stored.UsedMs, first: stored.First}
 		for i, text := range stored.Replies {
 			q.replies = append(q.replies, Reply{timeMs: stored.TimesMs[i], Text: text})
 		}
@@ -224,7 +206,7 @@ func (rs *IDs) reset(all []record.Requester) {
 // must wait for that too.
 func (rs *IDs) locate(parcels []record.Parcel) {
 	for _, p := range parcels {
-		if q := rs.find(p.ID); q != nil && q.first <= p.Number && p.Number < q.next() {
+		if q := rs.byID.find(p.ID); q != nil && q.first <= p.Number && p.Number < q.next() {
 			q.replies[p.Number-q.first].Index = p.Index
 		}
 	}

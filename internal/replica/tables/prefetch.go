@@ -11,22 +11,63 @@ import (
 
 // Prefetch is the first. It reads nothing, and so needs no lock.
 func (rs *IDs) Prefetch() {
-	prefetch.WriteAt(prefetch.Field(rs, 0), int(unsafe.Offsetof(rs.memory)))
+	prefetch.WriteAt(prefetch.Field(rs, 0), int(unsafe.Offsetof(rs.tenants)))
 }
 
-// PrefetchID is the second.
+// PrefetchSlot is the second.
+func (rs *IDs) PrefetchSlot(id record.RequestID) {
+	if d := &rs.byID; id != 0 && d.count > 0 {
+		prefetch.Read(&d.slots[d.home(id)], 2*int(unsafe.Sizeof(slot{})))
+	}
+}
+
+// PrefetchID is the third.
 func (rs *IDs) PrefetchID(id record.RequestID) {
 	if id != 0 {
-		prefetch.Write(rs.find(id), int(unsafe.Offsetof(requester{}.opened)))
+		rs.byID.find(id).prefetch()
 	}
 }
 
-// PrefetchReplies is the third.
+// PrefetchReplies is the last.
 func (rs *IDs) PrefetchReplies(id record.RequestID) {
-	if id == 0 {
+	if id != 0 {
+		rs.byID.find(id).prefetchReplies()
+	}
+}
+
+func (q *requester) prefetch() {
+	if q != nil {
+		prefetch.Write(q, int(unsafe.Offsetof(q.id)))
+	}
+}
+
+func (q *requester) prefetchReplies() {
+	if q != nil && len(q.replies) > 0 {
+		prefetch.Write(&q.replies[0], min(len(q.replies)+1, 6)*int(unsafe.Sizeof(Reply{})))
+	}
+}
+
+// PrefetchRun takes the last three steps for the records of a run, which are about to be noted.
+func (rs *IDs) PrefetchRun(run record.Run) {
+	if len(rs.byID.slots) == leastSlots { // so few are soon all in the cache
 		return
 	}
-	if q := rs.find(id); q != nil && len(q.replies) > 0 {
-		prefetch.Write(&q.replies[0], min(len(q.replies)+1, 4)*int(unsafe.Sizeof(Reply{})))
+	var ids [64]record.RequestID
+	var requesters [len(ids)]*requester
+	n := 0
+	for len(run) > 0 && n < len(ids) && rs.byID.count > 0 {
+		var r record.Record
+		if r, run = run.Cut(); r.HasOutcome() {
+			ids[n] = r.RequestID()
+			rs.PrefetchSlot(ids[n])
+			n++
+		}
+	}
+	for i, id := range ids[:n] {
+		requesters[i] = rs.byID.find(id)
+		requesters[i].prefetch()
+	}
+	for _, q := range requesters[:n] {
+		q.prefetchReplies()
 	}
 }

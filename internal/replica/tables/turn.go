@@ -29,8 +29,8 @@ const (
 
 // TurnOf looks a numbered write up. The reply is that of one which is Repeated.
 func (rs *IDs) TurnOf(n *Numbered) (Turn, *Reply) {
-	q := rs.find(n.ID)
-	gone := q == nil || q.expired != 0 || q.user != n.User || n.Floor > q.next()
+	q := rs.byID.find(n.ID)
+	gone := q == nil || q.expired != 0 || q.user.Value() != n.User || n.Floor > q.next()
 	switch {
 	case n.Harmless && ((q == nil || q.expired != 0) && !n.Empty || !gone && n.Number < q.next() && (n.Number < q.first || q.replies[n.Number-q.first].Text == "")):
 		return RunsAgain, nil
@@ -47,7 +47,7 @@ func (rs *IDs) TurnOf(n *Numbered) (Turn, *Reply) {
 
 // FreedBytes is the size of the stored replies that the floor of a write which Runs will free.
 func (rs *IDs) FreedBytes(n *Numbered, saved record.Index) (bytes int) {
-	q := rs.find(n.ID)
+	q := rs.byID.find(n.ID)
 	for _, r := range q.replies[:q.below(n.Floor, saved)] {
 		bytes += len(r.Text)
 	}
@@ -56,7 +56,7 @@ func (rs *IDs) FreedBytes(n *Numbered, saved record.Index) (bytes int) {
 
 // Next returns an id's next number, or 0 if the table does not have the id.
 func (rs *IDs) Next(id record.RequestID) uint64 {
-	if q := rs.find(id); q != nil {
+	if q := rs.byID.find(id); q != nil {
 		return q.next()
 	}
 	return 0
@@ -64,8 +64,8 @@ func (rs *IDs) Next(id record.RequestID) uint64 {
 
 // RepliesFrom returns the replies from a write's floor on, and whether its id has them all.
 func (rs *IDs) RepliesFrom(n *Numbered) (_ []Reply, kept bool) {
-	q := rs.find(n.ID)
-	if q == nil || q.expired != 0 || q.user != n.User || n.Floor < q.first || n.Floor > min(q.next(), n.Number) {
+	q := rs.byID.find(n.ID)
+	if q == nil || q.expired != 0 || q.user.Value() != n.User || n.Floor < q.first || n.Floor > min(q.next(), n.Number) {
 		return nil, false
 	}
 	return q.replies[n.Floor-q.first:], true
@@ -73,7 +73,7 @@ func (rs *IDs) RepliesFrom(n *Numbered) (_ []Reply, kept bool) {
 
 // LowestFloor returns the lowest floor that a write can have, so that it frees the fewest replies. That is 0 for an unknown id.
 func (rs *IDs) LowestFloor(n *Numbered) uint64 {
-	if q := rs.find(n.ID); q != nil {
+	if q := rs.byID.find(n.ID); q != nil {
 		return max(q.first+record.Window, n.Number+1) - record.Window
 	}
 	return 0

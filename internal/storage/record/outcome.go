@@ -70,6 +70,11 @@ func (r Record) Outcome() (o Outcome) {
 	return o
 }
 
+// RequestID is that of the record's outcome.
+func (r Record) RequestID() RequestID {
+	return RequestID(binary.LittleEndian.Uint64(r[len(r)-OutcomeBytes:]))
+}
+
 // Decode is Record.Outcome in place.
 func (o *Outcome) Decode(r Record) {
 	le, fixed := binary.LittleEndian, r[len(r)-OutcomeBytes:]
