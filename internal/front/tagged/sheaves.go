@@ -3,7 +3,6 @@ package tagged
 import (
 	"cmp"
 	"slices"
-	"unsafe"
 
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
@@ -39,8 +38,6 @@ const (
 	maxSheavedReply = resp.LongBytes
 	// maxSheavedBytes is what a link's sheaves hold. Later answers count against their tracks, which stops a flood.
 	maxSheavedBytes = 4 << 20
-	// maxSpareSheafBytes is the memory that a busy link keeps for reuse.
-	maxSpareSheafBytes = 3 << 20
 )
 
 type sheaf struct {
@@ -76,11 +73,9 @@ type sheaves struct {
 	lines     map[partition.RouteID]*line
 	busyLines []*line
 	anyOpen   bool
-	closings  uint64 // how often the open sheaves have been closed
+	openTurn  uint64 // that of the open sheaves
 	sheaved   int    // bytes in all of them
-
-	spareSheaves    [levels][]*sheaf
-	spareSheafBytes int
+	spares    *Spares
 }
 
 // lastSheaf is a track's part.
@@ -148,12 +143,12 @@ func (ln *Link) dropLines() {
 }
 
 func (ln *Link) openSheaf(l *line, at level) *sheaf {
-	s := pop(&ln.spareSheaves[at])
-	if s == nil {
-		s = new(sheaf)
+	if !ln.anyOpen {
+		ln.spares.turns++
+		ln.openTurn = ln.spares.turns
 	}
-	ln.spareSheafBytes -= s.memory()
-	s.place, s.since = (ln.closings+1)*uint64(levels)+uint64(at), host.Never
+	s := ln.spares.take(at)
+	s.place, s.since = ln.openTurn*uint64(levels)+uint64(at), host.Never
 	l.open[at], ln.anyOpen = s, true
 	if !l.busy {
 		l.busy, ln.busyLines = true, append(ln.busyLines, l)
@@ -194,7 +189,7 @@ func (tr *track) addToSheaf(a *once.Answer, g *partition.Gate, write bool, since
 // releaseSheaves closes the open ones, and gives those whose gates have opened.
 func (ln *Link) releaseSheaves(now host.Instant) {
 	if ln.anyOpen {
-		ln.anyOpen, ln.closings = false, ln.closings+1
+		ln.anyOpen = false
 		for _, l := range ln.busyLines {
 			l.close(now)
 		}
@@ -255,34 +250,15 @@ func (ln *Link) give(s *sheaf, now host.Instant) {
 			n.track.answeredAt = now
 		}
 	}
-	ln.retire(s)
+	ln.retire(s, now)
 }
 
 // retire is for a sheaf whose answers have gone elsewhere.
-func (ln *Link) retire(s *sheaf) {
-	at := s.level()
+func (ln *Link) retire(s *sheaf, now host.Instant) {
 	ln.sheaved -= len(s.buf)
 	ln.Bytes -= len(s.buf)
 	ln.due = append(ln.due, s.waiting...)
-	s.gate.Reset()
-	s.buf, s.notes, s.waiting, s.writes, s.place = s.buf[:0], s.notes[:0], nil, 0, 0
-	if ln.spareSheafBytes+s.memory() > maxSpareSheafBytes {
-		*s = sheaf{} // since tracks still point to it
-		return
-	}
-	ln.spareSheaves[at] = append(ln.spareSheaves[at], s)
-	ln.spareSheafBytes += s.memory()
-}
-
-func (s *sheaf) memory() int { return cap(s.buf) + cap(s.notes)*int(unsafe.Sizeof(note{})) }
-
-func (ln *Link) dropSpareSheaves() {
-	for _, spares := range ln.spareSheaves {
-		for _, s := range spares {
-			*s = sheaf{}
-		}
-	}
-	ln.spareSheaves, ln.spareSheafBytes = [levels][]*sheaf{}, 0
+	ln.spares.put(s, now)
 }
 
 // dissolve moves the answers of all sheaves, which are closed, to the fronts of their tracks.
@@ -295,7 +271,7 @@ func (ln *Link) dissolve(now host.Instant) {
 			for i, a := range slices.Backward(s.unbind(now)) {
 				s.notes[i].track.pushFront(a)
 			}
-			ln.retire(s)
+			ln.retire(s, now)
 		}
 	}
 	ln.dropLines() // routes may have changed
