@@ -79,9 +79,13 @@ func (s *Store) lookAhead(r *runReader, group *[groupChanges]upcoming) []upcomin
 	for ; n < len(group) && r.next(&group[n]); n++ {
 		u := &group[n]
 		u.hash, u.near = keyHash(s.hash(u.Key)), nil
-		if s.keys.directory != nil {
-			u.near = s.keys.prefetchSlots(u.hash)
-		}
+		s.keys.prefetchSegment(u.hash)
+	}
+	if s.keys.directory == nil {
+		return group[:n]
+	}
+	for i := range n {
+		group[i].near = s.keys.prefetchSlots(group[i].hash)
 	}
 	for i := range n {
 		prefetchMatch(group[i].near, group[i].hash)
