@@ -132,6 +132,7 @@ func TestWritesLogOnlyWhatChanged(t *testing.T) {
 
 func TestHeavy(t *testing.T) {
 	n := largeCollections(t)
+	n.fill("lpush", "{k}r", 6000, 1)
 	for i := range 10 {
 		n.do("sadd", "{k}long", strings.Repeat("a", 60_000+i))
 	}
@@ -141,6 +142,9 @@ func TestHeavy(t *testing.T) {
 		"srandmember {k}s -9000": true, "spop {k}s 10": false, "sunion {k}none {k}s": true, "rename {k}s {k}t": true, "del {k}s": false,
 		"zrange {k}z 0 -1": true, "zrangebyscore {k}z -inf +inf limit 0 10": false, "zremrangebyscore {k}z 0 9000": true,
 		"lrange {k}l 0 99": false, "ltrim {k}l 0 99": true, "ltrim {k}l 1 -1": false, "lmpop 1 {k}l left count 9000": true,
+		"lrem {k}l 1 3": false, "lrem {k}l -1 3": true, "lrem {k}l 2 3": true, "lrem {k}l 0 3": true, "lrem {k}l x 3": true, "lrem {k}s 1 3": true,
+		"lrem {k}r -1 3": false, "lrem {k}r 1 3": true, "lrem {k}l -9223372036854775808 3": true,
+		"linsert {k}l after 3 x": false, "linsert {k}l after 4000 x": true, "lpos {k}l 3": false, "lpos {k}l 3 rank -1": true,
 		"sadd {k}s" + strings.Repeat(" x", 6000): true,
 	} {
 		c := n.newCall(toArgs(split(t, request)))

@@ -200,7 +200,7 @@ func (h *scriptHost) Call(args [][]byte, out *resp.Writer, stepsLeft int) (steps
 	if steps > heavySize*stepsPerMember && !s.Reserve(c, h.room) {
 		return 0, 0, ErrTooMuchMemory
 	}
-	c.unvisited = 0
+	c.visited = 0
 	if err := s.Perform(c); err != nil {
 		return 0, 0, err
 	}
@@ -210,7 +210,10 @@ func (h *scriptHost) Call(args [][]byte, out *resp.Writer, stepsLeft int) (steps
 			return 0, 0, ErrTooMuchMemory
 		}
 	}
-	return steps - c.unvisited*stepsPerMember, h.earn(), nil
+	if s.searches {
+		steps = stepsPerCommand + (len(c.Args)+c.visited)*stepsPerMember
+	}
+	return steps, h.earn(), nil
 }
 
 // earn returns the steps that the changes since its last call have added to the budget.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/store"
 )
@@ -201,8 +202,40 @@ func (c *Call) find(v store.Value, element []byte, fromRight bool, within int, s
 		}
 		rank += step
 	}
-	c.unvisited = partSize(v, v.Len()-within)
+	c.visited = partSize(v, within)
 	return ranks
+}
+
+// searchSize is that of a search for so many copies of an element. In a long list it tries the near end, where queues
+// have what they look for, since that takes far less than moving to a thread.
+func (c *Call) searchSize(element []byte, fromRight bool, copies int64) int {
+	const nearSize = heavySize / 10
+	v := c.Tx.Get(c.Args[1])
+	whole, near := partSize(v, v.Len()), nearSize/(1+len(element)/bytesPerMember)
+	if whole <= nearSize || v.Type() != record.List || copies <= 0 || copies > int64(near) {
+		return whole
+	}
+	if int64(len(c.find(v, element, fromRight, min(near, v.Len()), 0, copies))) < copies {
+		return whole
+	}
+	return c.visited
+}
+
+// byPivot is for LINSERT.
+func byPivot(c *Call) int { return c.searchSize(c.Args[3], false, 1) }
+
+// byCopies is for LREM.
+func byCopies(c *Call) int {
+	n, _ := resp.ParseInt(c.Args[2])
+	return c.searchSize(c.Args[3], n < 0, max(n, -n))
+}
+
+// byPosition is for LPOS.
+func byPosition(c *Call) int {
+	if len(c.Args) > 3 {
+		return wholeKey(c)
+	}
+	return c.searchSize(c.Args[2], false, 1)
 }
 
 func linsert(c *Call) {

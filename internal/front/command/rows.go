@@ -120,9 +120,9 @@ func (s *Spec) sized(size func(*Call) int) *Spec {
 }
 
 // searching is for a command that goes through its key only until it has found enough.
-func (s *Spec) searching() *Spec {
+func (s *Spec) searching(size func(*Call) int) *Spec {
 	s.searches = true
-	return s.sized(wholeKey)
+	return s.sized(size)
 }
 
 func (s *Spec) needs(rights auth.Rights) *Spec {

@@ -54,7 +54,7 @@ type Spec struct {
 	keys            keySpec
 	size            func(*Call) int // about how many members Run would touch; nil for a few
 	glance          glance
-	searches        bool  // it may stop far short of its size, and then sets Call.unvisited
+	searches        bool  // it may stop far short of its size, and then sets Call.visited
 	inDatabase      *Spec // what stands in for it in a database above 0, if anything
 	parsePop        func(*Call) (Pop, bool)
 	blocking        *blockingForm // nil unless it blocks with some arguments only
@@ -86,7 +86,7 @@ type Call struct {
 	// CountsRemoved has it count what is removed without a reply too, which takes time.
 	CountsRemoved bool
 
-	unvisited int // the part of its size that a search did not need
+	visited int // the size of what a search has gone through
 }
 
 // The reasons for which a Tx cannot go on after a command.
