@@ -42,10 +42,15 @@ Only the first was built. Before that, an exhaustive model of two partitions pas
 
 Both regions had four nodes and 1,024 partitions. With the gateway, the shipper and the load, they shared four cores of a busy machine. A proxy added 70 ms to each round trip to the standby. The on-sale ran through the gateway at 20,000 operations a second.
 
-| | One run | Target |
-|---|--:|--:|
-| The mark's age over 35 s: median, p99, most | 0.52, 0.96, 1.33 s | p99 of 1 s |
-| From `promote` until the gateway had answered 4,000 writes | 0.71 s | 3 s |
+| Run | Keys | The load's p50 | The mark's age: median, p99 | `promote` until the gateway had answered 4,000 writes |
+|---|--:|--:|--:|--:|
+| The primary is then killed | 46,000 | not kept | 0.52, 0.96 s | 0.71 s |
+| The same, later, with the cores short | 46,000 | 159 ms | 1.77, 5.25 s | 0.95 s |
+| Overloaded, and the primary is then frozen | 620,000 | 8.5 s | 3.88, 9.80 s | 1.00 s |
+
+So a promotion meets its 3 s, at sizes up to 150 MiB a node. The mark's age met its 1 s at p99 in one run of three. In the others the shipper logged that it could take no mark for 2 s. I suspect that each mark's first try allows a pause of only 25 ms, and then waits five to ten times as long as it took. Starting from the last pause that worked has not been tried.
+
+`scripts/cost` shows no rise: 9,925 instructions for a direct command against 9,944 recorded. The primary's throughput with a standby was not measured, since both regions shared their cores.
 
 ## What is left
 
@@ -54,4 +59,5 @@ Both regions had four nodes and 1,024 partitions. With the gateway, the shipper 
 - **Short rollbacks.** Names are rewound to 0. To go back only to the fork, a standby must be sure to know of each of a name's resets.
 - A standby's copies are not vetted, so it sets no orphan aside. If all its voters came back on disks from before a promotion, `baton recover` would treat it as a standby, and keep only the best copy that is up.
 - If the primary's skew changes later, the standby's does not. Lifetimes hold, but times of day are off after a promotion. Status warns once the clocks are a second apart.
+- Nothing has run with TLS, with `--hide-crashes`, or on more than five nodes a region.
 - The copies' part runs through seeded faults, one partition at a time. The shipper, loans and request ids are tested only with real processes. No test follows mail across a promotion.
