@@ -6,6 +6,7 @@ import (
 
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/testing/simhost"
 )
 
 // napsFor has some callers write for a while, each to its share of some connections in turn. It returns the naps that the
@@ -44,4 +45,27 @@ func TestOnlyACrowdGetsABeat(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestACrowdsRepliesLeaveInRunsForEachOfItsThreads(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	threads := []*simhost.Process{w.clients, w.NewMachine("others").Boot()}
+	var conns []*conn
+	for i := range 400 {
+		conns = append(conns, w.dialFrom(threads[i%2], plainAddr))
+	}
+	until, left := w.Now()+200*ms, len(conns)
+	for i, c := range conns {
+		threads[i%2].Go(func() {
+			for w.Now() < until {
+				c.says(fmt.Sprint("SET k", i, " v"), "+OK")
+			}
+			left--
+		})
+	}
+	w.pass(100 * ms) // until the beat has begun
+	w.front.Writes, w.front.Runs = 0, 0
+	if w.await(func() bool { return left == 0 }); w.front.Runs >= w.front.Writes/5 {
+		t.Errorf("%d writes were in %d runs", w.front.Writes, w.front.Runs)
+	}
 }

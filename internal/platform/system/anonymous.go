@@ -7,7 +7,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
-	"net"
 	"sync"
 
 	"example.com/baton/internal/platform/host"
@@ -33,9 +32,7 @@ var anonymousTLS = sync.OnceValues(func() (*tls.Config, error) {
 })
 
 // Exposed implements host.Conn.
-func (c *conn) Exposed() bool {
-	return c.transport == nil && !c.tcp.RemoteAddr().(*net.TCPAddr).IP.IsLoopback()
-}
+func (c *conn) Exposed() bool { return c.transport == nil && !c.overLoopback() }
 
 // Encrypt implements host.Conn. The binding is that of RFC 9266.
 func (c *conn) Encrypt(end host.End) (binding []byte, err error) {

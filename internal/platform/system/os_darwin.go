@@ -33,6 +33,8 @@ func receive(fd int, p []byte) (int, unix.Errno) { return withErrno(unix.Read(fd
 
 func send(fd int, p []byte) (int, unix.Errno) { return withErrno(unix.Write(fd, p)) }
 
+func receivingCore(int) int { return -1 }
+
 func backlog(int) int { return unix.SOMAXCONN }
 
 func unacknowledged(fd int) (bytes int, err error) {

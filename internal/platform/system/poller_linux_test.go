@@ -5,6 +5,10 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"example.com/baton/internal/platform/host"
 )
 
 // As when a quiet node's worker wakes to a flood of requests, while its control loop has a heartbeat to send.
@@ -40,5 +44,33 @@ func TestAThreadThatWakesToLongWorkHoldsUpNoOtherPoller(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestASocketsOriginIsTheCoreThatSentItsLastInput(t *testing.T) {
+	var allowed unix.CPUSet
+	runtime.LockOSThread() // for good, so that the thread ends with the test
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		t.Fatal(err)
+	}
+	r := systemRig(t, nil)
+	p := r.poller()
+	client, server := r.connect()
+	socket := must(p.Attach(server, 1))
+	for core, left := 0, min(allowed.Count(), 4); left > 0; core++ {
+		if !allowed.IsSet(core) {
+			continue
+		}
+		var one unix.CPUSet
+		one.Set(core)
+		must(0, unix.SchedSetaffinity(0, &one))
+		must(client.Write([]byte("x")))
+		for n := 0; n == 0; n, _, _ = socket.Read(make([]byte, 8)) {
+			p.Wait(time.Millisecond, nil)
+		}
+		if origin := socket.(host.Traceable).Origin(); origin != uint8(core+1) {
+			t.Errorf("input from core %d has origin %d", core, origin)
+		}
+		left--
 	}
 }

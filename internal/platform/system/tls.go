@@ -104,6 +104,8 @@ func (s *tlsSocket) Undelivered() int { return s.transport.socket.Undelivered() 
 
 func (s *tlsSocket) Hush(hushed bool) { s.transport.socket.Hush(hushed) }
 
+func (s *tlsSocket) Origin() uint8 { return s.transport.socket.Origin() }
+
 func (s *tlsSocket) Stuck() bool { return s.transport.socket.Stuck() }
 
 func (s *tlsSocket) Silence() time.Duration { return s.transport.socket.Silence() }

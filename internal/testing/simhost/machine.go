@@ -16,6 +16,9 @@ var origin = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 type Machine struct {
 	// Naps counts those of all its processes, which take them only when they have a beat.
 	Naps int
+	// Writes counts those to its attached sockets, and Runs those of them that go to another machine than the last did.
+	Writes, Runs int
+	lastWritten  *Machine
 
 	// Port limits the machine's packets, unless it is nil.
 	Port *Port

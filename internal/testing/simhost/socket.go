@@ -1,6 +1,7 @@
 package simhost
 
 import (
+	"hash/crc32"
 	"net"
 	"os"
 	"slices"
@@ -171,6 +172,11 @@ func (s *socket) Read(p []byte) (int, bool, error) {
 }
 
 func (s *socket) Write(p []byte) (int, error) {
+	if m, to := s.endpoint.process.machine, s.endpoint.peer.process.machine; len(p) > 0 {
+		if m.Writes++; to != m.lastWritten {
+			m.Runs, m.lastWritten = m.Runs+1, to
+		}
+	}
 	s.endpoint.process.call()
 	return s.endpoint.write(p)
 }
@@ -181,6 +187,12 @@ func (s *socket) Undelivered() int { return s.endpoint.undelivered() }
 func (s *socket) Stuck() bool { return s.endpoint.stuck() || s.endpoint.peer.stuck() }
 
 func (s *socket) Silence() time.Duration { return s.endpoint.process.world.now - s.endpoint.heardAt }
+
+// Origin implements host.Traceable, as if each machine were a core.
+func (s *socket) Origin() uint8 {
+	name, _, _ := net.SplitHostPort(string(s.endpoint.remote))
+	return uint8(crc32.ChecksumIEEE([]byte(name)))
+}
 
 func (s *socket) Close() error { return s.endpoint.closeOnce() }
 

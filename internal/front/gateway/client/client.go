@@ -36,7 +36,8 @@ type client struct {
 	// plain says that nothing is unusual about it (plain.go).
 	plain   bool
 	touched bool
-	parsed  bool // its parser may hold arguments
+	origin  uint8 // of its last input during a beat (phases.go)
+	parsed  bool  // its parser may hold arguments
 	// stalled says that a whole command may be waiting in the input. backlogSince is since when that has been so.
 	stalled      bool
 	backlogSince host.Instant
@@ -200,6 +201,7 @@ func (c *client) listen() (unread bool) {
 		heard, err := c.Fill(&c.worker.tally)
 		if heard && c.state.Rights != 0 {
 			c.worker.Hear(&c.caller)
+			c.noteOrigin()
 			c.HeardAt, c.lingers = c.worker.Now, c.Closing()
 		}
 		if err != nil {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"unsafe"
 
@@ -37,9 +38,24 @@ func (w *Worker) actOnHeard() {
 	w.heard = slices.Delete(w.heard, 0, len(w.heard))
 }
 
+func (c *client) noteOrigin() {
+	if c.worker.Beat() > 0 {
+		c.origin = c.Socket.Origin()
+	}
+}
+
+// groupByOrigin puts together the replies for each thread of a crowd on this machine. A reply costs up to half as much
+// again if it has to wake its reader, and only the first of a run does (journal/waking-clients.md).
+func (w *Worker) groupByOrigin() {
+	if w.Beat() > 0 {
+		slices.SortFunc(w.touchedClients, func(a, b *client) int { return cmp.Compare(a.origin, b.origin) })
+	}
+}
+
 // finishClients empties the list of those that are touched, which may grow meanwhile.
 func (w *Worker) finishClients() {
 	w.lent.end()
+	w.groupByOrigin()
 	for done := 0; done < len(w.touchedClients); {
 		group := w.touchedClients[done:min(done+phaseClients, len(w.touchedClients))]
 		for i, c := range group {
