@@ -69,3 +69,53 @@ func TestACrowdsRepliesLeaveInRunsForEachOfItsThreads(t *testing.T) {
 		t.Errorf("%d writes were in %d runs", w.front.Writes, w.front.Runs)
 	}
 }
+
+// keepBeat has a crowd read a key until the test ends.
+func (w *world) keepBeat(key string) {
+	for range 8 {
+		c := w.dial()
+		w.clients.Go(func() {
+			for {
+				_, _ = c.send("EXISTS " + key).receive()
+				w.clients.Sleep(2 * ms)
+			}
+		})
+	}
+	w.await(func() bool { return w.Stats().Beat > 0 })
+}
+
+func (w *world) dialForSmallReplies() *conn {
+	c := w.dial()
+	for range 60 {
+		c.says("GET {k}none", "_")
+	}
+	return c
+}
+
+func TestInACrowdAWriteDoesNotWaitForItsClientsReadAndStaysBehindIt(t *testing.T) {
+	const roundTrip = 20 * ms
+	w := newWorld(t, gateway.Config{Magnify: 5000})
+	w.keepBeat(w.keyApartFrom("a"))
+	first, second := w.dialForSmallReplies(), w.dialForSmallReplies() // neither has a hot key yet
+	first.says("SET a 0", "+OK")
+	active := w.active("a")
+	w.Slow(active, w.front, roundTrip, 0)
+	began := w.Now()
+	if first.send("GET a", "INCR a").expect(`$"0"`, ":1"); w.Now()-began > roundTrip*3/2 {
+		t.Errorf("a read and a write took %v", w.Now()-began)
+	}
+	w.CutOneWay(active, w.front)
+	second.send("GET a", "INCR a")
+	w.pass(roundTrip / 2) // so that both are saved
+	active.Process().Kill()
+	second.expect(`$"1"`, ":2")
+}
+
+func TestInACrowdAReadAheadOfAWriteIsAnsweredOnAFullDisk(t *testing.T) {
+	w := newWorld(t, gateway.Config{Magnify: 5000})
+	w.dial().says("SET {k}kept v", "+OK")
+	w.fillJournals().Close()
+	w.restartGateway(w.config.Nodes...) // so that it does not know of that
+	w.keepBeat(w.keyApartFrom("{k}"))
+	w.dialForSmallReplies().send("GET {k}kept", "DEL {k}kept").expect(`$"v"`, "-UN…")
+}

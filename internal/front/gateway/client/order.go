@@ -27,6 +27,9 @@ import (
 //
 // Nor may a write wait while the backlog of a failover is being cleared. Its read takes one pass through that backlog,
 // and the write would then take another, behind requests that came long after it. So the reads are sent again, numbered.
+//
+// So they are in a crowd, whose round trips are long. But a numbered read fails wherever writes do, as on a full disk, so
+// there the partition must just have saved one (journal/early-reads.md).
 
 const (
 	// maxHotReplyBytes keeps a client whose replies are large from having them logged on a hot key.
@@ -70,12 +73,14 @@ func (c *client) restartBacklog() {
 // awaitsReads reports whether a write to a queue must wait, and if so holds the client's input.
 func (c *client) awaitsReads(q *queue.Queue) bool {
 	read := c.readAhead(q)
-	hurries := read != nil && c.account.ClearsBacklog()
+	hurries := read != nil && (c.account.ClearsBacklog() || c.hurriesInCrowd(q))
 	if (hurries || len(c.guess.parked) > 0) && c.awaitsGuess() {
 		return true
 	}
 	if hurries && c.numberReads(q) {
-		read = nil
+		if read = nil; c.hot.write == nil {
+			c.hot.queue = q // so that its next reads there need not be sent twice
+		}
 	}
 	c.hot.awaited = read
 	if !c.holdFor(read) {
@@ -85,6 +90,10 @@ func (c *client) awaitsReads(q *queue.Queue) bool {
 		c.hot.queue = q
 	}
 	return true
+}
+
+func (c *client) hurriesInCrowd(q *queue.Queue) bool {
+	return c.worker.Beat() > 0 && c.replyBytes <= maxHotReplyBytes && q.SavedLately()
 }
 
 // numberReads queues all the client's reads in a queue afresh, with numbers, if one write can pay for that. It reports

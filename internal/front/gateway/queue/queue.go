@@ -67,7 +67,7 @@ type Queue struct {
 	ID, Floor, nextNumber uint64 // the id is 0 until one is open
 	opening               bool
 	skipping              bool // see skip.go
-	numberedAt            host.Instant
+	numberedAt, savedAt   host.Instant
 
 	// refusing says that unsent writes are being refused. A refusal may add its client's next letter, which must not send the rest.
 	refusing bool
@@ -404,7 +404,7 @@ func (q *Queue) finish(r *Request, a *once.Answer) {
 		q.Floor, q.nextNumber, q.opening, q.recall = 1, 1, false, recall{}
 		q.refuseAfterOpening(r)
 	case once.Write:
-		if q.Floor = r.Number + 1; len(reply) > keptReplyBytes {
+		if q.Floor, q.savedAt = r.Number+1, q.Account.Now; len(reply) > keptReplyBytes {
 			q.floorAt = q.Account.Now.Add(floorTime)
 			q.wakeBy(q.floorAt)
 		} else if record.MayHoldElement(reply) {

@@ -51,3 +51,11 @@ func (q *Queue) saveTime() time.Duration {
 	}
 	return 0
 }
+
+// lateSaveTime is several times the gap between a queue's writes in a crowd.
+const lateSaveTime = 250 * time.Millisecond
+
+// SavedLately reports that the partition is likely to take another write at once.
+func (q *Queue) SavedLately() bool {
+	return q.savedAt != 0 && q.Account.Now.Sub(q.savedAt) < lateSaveTime
+}
