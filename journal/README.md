@@ -18,6 +18,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [struct-copies](struct-copies.md): The seventh: why direct commands had slowed, a profile-guided build, and pacing that failed
 - [short-way](short-way.md): The eighth: a second path for plain commands, and one gate for a turn's answers
 - [piles](piles.md): Replicas that take packets without visiting their copies; quicker applying, streams and ticks
+- [waking-clients](waking-clients.md): Why a core idles flat out, and writing replies so that fewer wake their readers
 - [beats](beats.md): Gathering a crowd's requests, to save wake-ups, packets and syncs
 - [wide](wide.md): Commands other than `GET` and `SET`, profiled beside Valkey
 - [partition-owner](partition-owner.md): A lock on each partition, or one worker that owns it

@@ -12,7 +12,7 @@ On this virtual EPYC a packet costs 4.5 to 7 µs, a timed sleep 16 to 35, a wake
 - **A beat** (`loop/beat.go`). A worker looks at its sockets once in a beat, and naps in between. Rounds for posted tasks still run at once, but end no poll.
 - **The gateway chooses it** (`gateway/base/pace.go`): a fifth of the time that a worker needs to serve each recent caller once, no longer than it takes to gather 64 requests, and at most 0.4 ms. There is none without 32 callers, four requests under way and 0.6 of a core at work. Half of that keeps it, since a beat saves the time by which it is judged.
 - **It tells the nodes,** with `ONCE.BEAT`, from format level 5. At level 4 only the gateway has a beat.
-- **Syncs** start at most once in 1.5 beats.
+- **Syncs** start at most once in 2.5 beats. It was 1.5 for the figures below, and [later trials](waking-clients.md) answer some of what they leave open.
 - **Shared threads** (`loop/shift.go`). As few threads as stay 70% busy take the loops in turn.
 
 **Why the node does not find its own beat.** It sees only links. Twenty thousand requests a second from a thousand callers look just like the same from 32 busy ones, with as many in flight and as many in a packet. The first lose nothing by a beat, and the second lose most of their rate: a fixed beat of 1 ms took 16 connections from 12,000 to 3,000 a second.

@@ -52,8 +52,14 @@ Before beats and the short ways, three runs of the first four rows gave 103, 112
 | Option | Result |
 |---|---|
 | Only a lone read starts early, and its reply waits in the output | In a prototype, 1.10 for single commands and nothing for pipelines. Guesses serve both. |
-| A write that would wait has its client's earlier reads sent again with numbers | No more throughput, but the pipelines' write p99 was lower in all seven pairs of runs, by 0.2 to 3.8 ms. It logs more replies, which was not measured, and has had no fault tests. It is [a patch](patches/number-the-reads-ahead.patch), and worth finishing. |
+| A write that would wait has its client's earlier reads sent again with numbers | No more throughput, but the pipelines' write p99 was lower in all seven pairs of runs, by 0.2 to 3.8 ms. It was built later, as below. |
 | A poll that wakes no worker until a reply is parked | The prototype had it. It was not built, since a worker with a beat is not woken anyway. It may save wake-ups at low rates. |
+
+## Numbering the reads ahead
+
+During a beat, a write that would wait has its client's reads of that partition sent again with numbers. In five turns each, 256 pipelines of 16 served 492 (465–532) thousand a second against 466 (433–493), and write p99 fell from 18.5 to 14.4 ms. The further replies that are logged were not measured.
+
+The prototype did so always. But a numbered read fails wherever writes do: on a full disk, the `GET` ahead of a `DEL` got `UNAVAILABLE`, and no test had noticed. So the partition must have saved a write of that queue's within 250 ms. A read can still fail so in the moment when a disk fills, as one of a hot key could before.
 
 ## Wrong guesses, and traps
 

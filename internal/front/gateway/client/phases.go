@@ -44,8 +44,8 @@ func (c *client) noteOrigin() {
 	}
 }
 
-// groupByOrigin puts together the replies for each thread of a crowd on this machine. A reply costs up to half as much
-// again if it has to wake its reader, and only the first of a run does (journal/waking-clients.md).
+// groupByOrigin puts together the replies for each thread of a crowd on this machine. A reply costs much more if it
+// has to wake its reader, and only the first of a run does (journal/waking-clients.md).
 func (w *Worker) groupByOrigin() {
 	if w.Beat() > 0 {
 		slices.SortFunc(w.touchedClients, func(a, b *client) int { return cmp.Compare(a.origin, b.origin) })
