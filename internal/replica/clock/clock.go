@@ -169,7 +169,8 @@ func (k *Clock) lagBounds(l *log.Log, t Moment, memberIn record.Epoch, theirs Sp
 	case perhaps > carried+inStepMs:
 		return max(surely, 0), perhaps, max(perhaps, MostLagMs)
 	}
-	return min(max(surely, 0), MostLagMs), perhaps, MostLagMs
+	most = max(carried, MostLagMs-inStepMs) // since this node's clock may itself be that late
+	return min(max(surely, 0), most), perhaps, most
 }
 
 // heardAsMember reports that a new active was sent its log's last record in the epoch before, as a member. That was no

@@ -21,6 +21,15 @@ func TestALooseReadingOfTheLastActivesClockCutsNoLagShort(t *testing.T) {
 	}
 }
 
+func TestALagLeavesRoomForALateNodesClock(t *testing.T) {
+	const nowMs, tripMs = 1_000_000, 3
+	var l log.Log
+	l.Branch.LevelMs = nowMs - tripMs + (MostLagMs-inStepMs)*lagRatio
+	if _, _, most := new(Clock).lagBounds(&l, Moment{NowMs: nowMs}, 0, Span{nowMs - tripMs, nowMs}, true); most+inStepMs > MostLagMs {
+		t.Errorf("the lag may grow to %d", most)
+	}
+}
+
 func TestALagDoesNotCreepPastItsLimitWhileClocksAreInStep(t *testing.T) {
 	const nowMs, tripMs = 1_000_000, 3
 	var l log.Log
