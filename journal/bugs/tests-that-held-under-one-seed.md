@@ -11,5 +11,12 @@ To repeat it, add a number from the environment to the seed of `dice` and to `se
 | `TestATrailThatBeginsInsideATransactionRepeatsNoReply` | 10 of 63 | The scripted crash runs unanswered writes afresh, with no search for their replies, and a healed cut could deliver the first sending too. | That crash resets what a cut holds. | 0 of 80 |
 | `TestAClientReturnsToTheShortWay` | 4 of 60 | The world split a command, which then rightly took the general way. | Its commands arrive whole. | 0 of 80 |
 | `TestOpenLoansDoNotCountOnTheSameRoom` | 6 of 60 | A transaction that is under way takes room both as a loan and as a debt, so the rest of a burst could be refused while two more would soon fit. | Its upper bounds stay. The burst must write some, and later single ones the rest of its lower bound. | 1 of 80 |
+| `TestARestartOfAllNodesKeepsLifetimesThoughTheClocksWereSetBeforeIt` | 12 of 30 | An idle replica takes over a second to find a first deadline, and so to save the time. Until then a restart [adds 120 ms](a-power-cut-after-a-pause-ended-holds-early.md) to lives, as it may. | It idles a second longer. Its tolerance stays. | 0 of 30 |
+| `TestRestartsOfAllDoNotAddUpInALifetime` | 2 of 12 | A partition's lag could creep to 250 ms, on top of up to 10 by which its node's clock was late. | None to the test. The lag stops at 240 (`TestALagLeavesRoomForALateNodesClock`). | 1 of 24 |
+| `TestTheLastCurrentDiskSetsAsideWhatTwoOldOnesLost` | 6 of 30 | Since piles, a disk may learn that a write is saved only [from the next but one](limit-two-old-disks.md). A pause between the writes did not help. To refuse such a record would take a busy replica off its piles. | It makes one more write. | 0 of 40 |
+| `TestAForcedRecoveryRevivesNoRefusedWrite` | 1 of 30 | It could heal its cut before the replicas had sealed, and the write then rightly survived. | It waits 50 ms first. | 0 of 40 |
+| `TestAVoterThatMissedTheirEntriesLearnsTheFloors` | 1 of 48 | Its last read met a handover. | It lets the cluster settle first. | 0 of 24 |
 
-In that last failure all 20 `COPY`s got `OOM` with room for 4. Probably the loans' own reservations had filled a node that is also the home's replica, so the home refused them. That was not traced.
+The restarts' last failure was 0.6 ms over the limit. `TestABareWriteBehindACommandThatMetAnOutageHasTimeToRun` fails under 2 seeds of 100, and was not traced.
+
+In the last failure of the open loans, all 20 `COPY`s got `OOM` with room for 4. Probably the loans' own reservations had filled a node that is also the home's replica, so the home refused them. That was not traced.

@@ -8,7 +8,7 @@ import (
 	"example.com/baton/internal/testing/known"
 )
 
-// startTwoOnOldDisks stops partition 0's set, and starts two of it on disks that have only the first of three sales.
+// startTwoOnOldDisks stops partition 0's set, and starts two of it on disks that have only the first of four sales.
 // Those are too recent for a floor.
 func (c *cluster) startTwoOnOldDisks() (third *server) {
 	return c.stopFirstSet(c.sellPastImages())
@@ -30,7 +30,7 @@ func TestTheLastCurrentDiskSetsAsideWhatTwoOldOnesLost(t *testing.T) {
 		playDisaster(t, setAmongSeven, func(c *cluster) {
 			third := c.startTwoOnOldDisks()
 			third.start()
-			c.expect(c.awaitOrphan("the sales to be set aside", third, 0, 3))
+			c.expect(c.awaitOrphan("the sales to be set aside", third, 0, 4))
 		})
 	})
 	t.Run("before it is removed", func(t *testing.T) {
@@ -39,7 +39,7 @@ func TestTheLastCurrentDiskSetsAsideWhatTwoOldOnesLost(t *testing.T) {
 			c.membersOfFirst()[0].ask(admin.Request{Op: admin.OpDrain, Node: third.Name()}, func(_ any, err error) { c.expect(err) })
 			c.expect(c.pass(roleLimit))
 			third.start()
-			c.expect(c.awaitOrphan("the sales to be set aside", third, 0, 3))
+			c.expect(c.awaitOrphan("the sales to be set aside", third, 0, 4))
 		})
 	})
 }

@@ -24,14 +24,15 @@ func (c *cluster) stopFirstSet(images map[*server]simhost.Image) (third *server)
 	return set[slices.IndexFunc(set, func(s *server) bool { return !slices.Contains(old, s) })]
 }
 
-// sellPastImages copies the disks of partition 0's set after the first of three sales.
+// sellPastImages copies the disks of partition 0's set after the first of four sales. Two must follow the second
+// for every disk to know that it is saved.
 func (c *cluster) sellPastImages() map[*server]simhost.Image {
 	shopper := c.call(c.active()).send("SET seat ann").expect("+OK")
 	images := map[*server]simhost.Image{}
 	for _, s := range c.membersOfFirst() {
 		images[s] = s.Disk().Clone()
 	}
-	shopper.send("SET seat bob").expect("+OK").send("SET seat cat").expect("+OK")
+	shopper.send("SET seat bea").expect("+OK").send("SET seat bob").expect("+OK").send("SET seat cat").expect("+OK")
 	return images
 }
 
@@ -118,6 +119,7 @@ func TestAVoterThatMissedTheirEntriesLearnsTheFloors(t *testing.T) {
 		c.stopFirstSet(images).start()
 		c.expect(c.pass(roleLimit))
 		c.recoverUntil(c.rescued) // which is needed only if the third had left the set
+		c.expect(c.settle())
 		c.call(c.active()).send("GETDEL seat").expect(`$"cat"`)
 	})
 }
@@ -157,6 +159,7 @@ func TestAForcedRecoveryRevivesNoRefusedWrite(t *testing.T) {
 		c.expect(c.pass(100 * ms))
 		image := old.Disk().Clone()
 		c.expect(c.await("a failover", roleLimit, func() bool { return c.active() != old }))
+		c.expect(c.pass(50 * ms)) // for the replicas to seal, or the write may still reach them
 		c.eachLink(old, c.world.Heal)
 		shopper.expect("-MOVED")
 		c.expect(c.settle())

@@ -20,8 +20,12 @@ func TestARestartOfAllNodesKeepsLifetimesThoughTheClocksWereSetBeforeIt(t *testi
 					c.servers[i].JumpWall(step)
 				}
 				c.expect(c.pass(10 * time.Second))
+				restart := func() {
+					c.expect(c.pass(time.Second)) // until idle replicas have saved a time after the write, or a pause is allowed for
+					c.restartWithClocks(0)
+				}
 				for range 2 {
-					if lost := c.lifeLostIn(func() { c.restartWithClocks(0) }); lost.Abs() > 60*ms {
+					if lost := c.lifeLostIn(restart); lost.Abs() > 60*ms {
 						c.violate("the restart took %v off a key's life", lost)
 					}
 				}
