@@ -4,6 +4,11 @@ It follows [credit](credit.md), which left three things open: real runs on starv
 
 Real runs here had four nodes on one core, and the gateways and 1,024 connections on three more, of a machine with a load of 20 to 240. Trust their counts more than their rates. Simulated ones are `many_gateways_test.go`'s, where a node takes 3 MB a second.
 
+## On a quiet machine
+
+[The manual](../docs/performance.md#a-surge) has the table. Before these changes, at 5d239568 and on a noisier host, 1, 16 and 64 gateways served 0.83–1.14, 1.05–1.22 and 1.21–1.79, with a p99 of 0.41–0.63, 0.30–0.32 and 0.35–0.49 s, and nothing in doubt. So light commands fare as before.
+Shares far over 1 show that the closed loop, which runs on a new cluster for 4 s, understates the capacity. The widest gap is one gateway's p99. It has one core for 1,000 pipelines and their refusals, and was not profiled.
+
 ## Large and crossing writes
 
 A link's heavy window was at least 1 MiB, and a worker's crossings at least 256, however many gateways there were.
@@ -15,7 +20,7 @@ A link's heavy window was at least 1 MiB, and a worker's crossings at least 256,
 | Real `MSET`s of three keys: before | 0 | 488 | 831 |
 | After | 0 | 0 | 0 |
 
-The three that are left were not traced. Served commands still have a p99 of 1.6 to 1.8 s, as through one gateway: these connections send one command at a time, so they wait and are not refused at once.
+Two more runs each, when the nodes could take only 400 large values a second, left none through 16 gateways, but **434 and 257** through 64. Links had been closed as silent, and each had held up to eight requests where one was due. Served commands still have a p99 of 1.6 to 1.8 s, as through one gateway: these connections send one command at a time, so they wait and are not refused at once.
 
 The steps were made in this order, and each row has those above it. They were not measured apart. The figures are simulated writes in doubt.
 

@@ -34,8 +34,8 @@ About one simulated seed in 300 fails, and any change of timing deals the seeds 
 
 ## Surges and large clusters
 
-- [A surge through many links](many-links.md) still leaves writes in doubt on nodes that get about a twentieth of a core, and left 1 or 2 large ones, untraced. At level 4 the floors of heavy requests and crossings add up over gateways. Whether dividing them slows crossings needs a quiet run. Deferral is not begun.
-- Connections in line are now [read as their input comes](bugs/read-passed-a-subscription.md). What that costs `benchmarks surge --cases singles` has not been measured.
+- [A surge through many links](many-links.md) still leaves writes in doubt on nodes that get about a twentieth of a core, and hundreds of large ones through 64 gateways on one crowded core. At level 4 the floors of heavy requests and crossings add up over gateways. Whether dividing them slows crossings needs a quiet run. Deferral is not begun.
+- [The surge](../docs/performance.md#a-surge) misses its p99 through one gateway, and at times on sixty nodes. Its faults, and the rate with no overload, have had no quiet run.
 - [A bare write in doubt](many-links.md#a-bare-write-in-doubt) holds up its connection's healthy partitions.
 - [The pulse](pulse.md) has not run on more than 36 real nodes, nor across machines. That a node gives up its roles for a spent quota has been tested only in the simulator. One with 3% of a core left 23 writes in doubt.
 - Not begun: voters with no copies, resigning for slow commits, the drills at sixty nodes, quick healing, and every run on separate machines.
