@@ -4,7 +4,11 @@ package gateway_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/replica/ledger"
 )
 
 func TestSweepsShowADueKeyThatIsOnLoan(t *testing.T) {
@@ -50,4 +54,31 @@ func TestAScanWaitsForNoLoanOfKeysThatItDoesNotWant(t *testing.T) {
 	t.Parallel()
 	w := strandedLoan(t)
 	w.dialFrom(w.clients, w.lender.Name()+":7000").says("ONCE.READ 1 1 2 2 KEYS *free", `*[:1 +done $"*1\r\n$7\r\n{a}free\r\n"]`) // of its partition alone
+}
+
+// The second of two transactions that share a key creates it, and the first one's return comes well before.
+func TestAScanFollowsAllOfAKeysSharedLoans(t *testing.T) {
+	w := newLoanWorld(t)
+	direct, conns := w.atLender(), w.dialMany(3)
+	for _, c := range conns {
+		c.says("MULTI", "+OK", "INCR a", "+QUEUED")
+	}
+	conns[0].says("PERSIST "+w.far, "+QUEUED")
+	conns[1].says("PERSIST "+w.far, "+QUEUED")
+	conns[2].says("SET "+w.far+" 1", "+QUEUED")
+	node, p := w.nodes[slices.Index(w.machines, w.lender)], w.lender.Process()
+	lender, sharers := node.Keeper().Copies.Peek(node.Map().PartitionOf(resp.Slot([]byte(w.far)))), 0
+	p.Go(func() {
+		for ; sharers < 2; p.Sleep(ms) {
+			lender.Loans().Revisit(node.Map().Entries[lender.ID()].Epoch, func(d *ledger.Desk) { sharers = len(d.Sharers([][]byte{[]byte(w.far)})) })
+		}
+	})
+	w.slowSyncs(10 * ms)
+	conns[0].blocks("EXEC") // whose loan the next meets, and so shares its own
+	conns[1].send("EXEC")
+	w.await(func() bool { return sharers == 1 })
+	w.pass(15 * ms)
+	conns[2].send("EXEC")
+	w.await(func() bool { return sharers == 2 })
+	direct.says("KEYS "+w.far, fmt.Sprintf("*[$%q]", w.far))
 }

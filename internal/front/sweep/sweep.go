@@ -176,7 +176,10 @@ func (w *Sweep) step(t *partition.Txn, r *partition.Request) partition.Verdict {
 		return partition.Verdict{}
 	}
 	if loan := w.Awaited(t.Tx.Held).Newest(cmp.Or(w.horizon, ^record.Index(0))); loan != 0 {
-		w.horizon, *r.LoanWait = loan, ledger.Wait{} // it need not insist, since later loans are not in its way
+		if w.horizon == 0 { // which may be past this loan, since a shared key shows only its oldest
+			w.horizon = t.Desk().LastLoan()
+		}
+		*r.LoanWait = ledger.Wait{} // it need not insist, since later loans are not in its way
 		r.LoanWait.Meet(loan)
 		w.LoanSince = t.Desk().Since(loan)
 		t.Abort(false)

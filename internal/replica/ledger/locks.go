@@ -297,6 +297,14 @@ func (ls *Locks) Newest(least host.Instant) host.Instant {
 	return least
 }
 
+// LastLoan returns the latest that is open, or 0.
+func (ls *Locks) LastLoan() (last record.Index) {
+	for i := range ls.byIndex {
+		last = max(last, i)
+	}
+	return last
+}
+
 // Queue has a borrower woken when an obstacle may have gone.
 func (ls *Locks) Queue(b *Borrower, o Obstacle) {
 	if o.Loan != 0 {
