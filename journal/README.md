@@ -19,6 +19,8 @@ An entry tells of the code as it was then, so some name packages that have since
 - [short-way](short-way.md): The eighth: a second path for plain commands, and one gate for a turn's answers
 - [piles](piles.md): Replicas that take packets without visiting their copies; quicker applying, streams and ticks
 - [waking-clients](waking-clients.md): Why a core idles flat out, and writing replies so that fewer wake their readers
+- [cost-of-links](cost-of-links.md): Request ids and spare sheaves on a node with many gateways, and the profile that remains
+- [one-machine](one-machine.md): What stops one node from scaling to many cores; searches of long lists
 - [beats](beats.md): Gathering a crowd's requests, to save wake-ups, packets and syncs
 - [wide](wide.md): Commands other than `GET` and `SET`, profiled beside Valkey
 - [partition-owner](partition-owner.md): A lock on each partition, or one worker that owns it

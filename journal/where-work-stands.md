@@ -28,7 +28,8 @@ About one simulated seed in 300 fails, and any change of timing deals the seeds 
 [The figures](../docs/performance.md#the-on-sale) miss every target. Valkey has not been run beside them.
 
 - Instructions have fallen to 0.55 on nodes and about 0.6 in the gateway, but time much less. [One core of six stays idle](waking-clients.md), which needs a run on a kernel that does not pack threads, and with single commands the kernel has 65% of the gateway's time. [The short way](short-way.md), [the gateway's](gateway-short-way.md), [piles](piles.md), [beats](beats.md) and [early reads](early-reads.md) have the profiles.
-- Not begun: one node on 4 to 16 cores; bytes on disk; one link for a gateway; the shape of sixty nodes; slow commands (`LREM`, `LINSERT`, `BITOP`, `PSUBSCRIBE`, `MGET` across slots); TLS handshakes. Direct `MULTI`s take the general way.
+- [One node on eight cores](one-machine.md) serves 1.25 times what v0.4.1 did, against an aim of 2. Its reads' poll costs a fifth.
+- Not begun: bytes on disk; one link for a gateway; the shape of sixty nodes; slow commands (`BITOP`, `PSUBSCRIBE`, `MGET` across slots); TLS handshakes. Direct `MULTI`s take the general way.
 - Stalls of 0.2 to 0.5 s when load begins are not traced. Failover times need a quiet run beside v0.4.1.
 - [Atomic bare commands](bare-commands.md) made `MSET` of random keys 2 to 10 times slower, and of contended keys about 15 times.
 

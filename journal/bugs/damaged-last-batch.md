@@ -8,7 +8,7 @@
 
 **Fix** (`Journal.SetAlone`). Where a set can have one member, each batch is followed at once by an empty one, and only then counts as synced. So a batch with no successor was never acknowledged, and dropping it loses nothing. The damage is told, not mended: the partition waits for an operator. A batch waits for room for both, since a checkpoint may be unable to free any while its records are unsaved.
 
-Under load a real batch could be the witness. That was not built: it would spare a write about half a sync, and needs a second rule for a real batch that does not fit.
+Under load [the next real batch is the witness](../one-machine.md#the-witness).
 
 **Cost.** With one copy, a write waits for two syncs. A prototype's median rose from 0.17 to 0.32 ms for a lone write, and its throughput did not fall. Clusters with `--min-copies` of two or more pay nothing, since a peer has what the batch held.
 
