@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"syscall"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -43,4 +44,20 @@ func TestAHiddenCrashKeepsTrackingConnectionsAndLeavesNoCacheStale(t *testing.T)
 	}
 	crew.awaitProgress()
 	crew.end()
+}
+
+// A handover empties the cache by name, but the client fills it again.
+func TestACrashAfterAHandoverEmptiesTheCache(t *testing.T) {
+	_, g := replaceable(t, "--supervise", "--hide-crashes")
+	reader := succeeds(commandtest.Dial(g.Addr, 3))(t)
+	defer reader.Close()
+	succeeds(reader.Do("CLIENT", "TRACKING", "ON"))(t)
+	noError(t, syscall.Kill(g.Pid(), syscall.SIGUSR2))
+	soon(t, "a handover", func() bool { return timesLogged(t, g, "stopped") == 1 })
+	succeeds(reader.Do("GET", "map"))(t)
+	crash(t, g, func() {})
+	noError(t, steadfast(t, redis.Options{Addr: g.Addr}).Set(t.Context(), "map", "new", 0).Err())
+	if reply := succeeds(reader.Do("PING"))(t); reply.String() != `>[$"invalidate" _]` {
+		t.Errorf("got %s, with no invalidation before it", reply)
+	}
 }

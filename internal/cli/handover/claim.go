@@ -1,8 +1,6 @@
 package handover
 
 import (
-	"github.com/fxamacker/cbor/v2"
-
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/front/gateway/moving"
 	"example.com/baton/internal/front/trail"
@@ -31,11 +29,7 @@ func remainsOf(m *moving.Moved) *trail.Remains {
 	if m.Remains != nil {
 		return m.Remains
 	}
-	bare := *m
-	bare.Input, bare.PopWaited, bare.InputWaited = nil, 0, 0
-	bare.Topics, bare.Places, bare.Ticket = nil, nil, nil // its places would be out of date by a crash
-	state, _ := cbor.Marshal(bare)                        // it has only plain fields
-	return &trail.Remains{State: state, Input: m.Input, Unsettled: len(m.Topics) > 0}
+	return &trail.Remains{State: m.State(), Input: m.Input, Unsettled: len(m.Topics) > 0 || m.Client.Caching != 0}
 }
 
 // flush returns once the supervisor has acted on all that it has been sent, or has gone.

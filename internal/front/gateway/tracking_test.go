@@ -111,6 +111,30 @@ func TestOptInAndOptOutCoverOneCommandOrTransaction(t *testing.T) {
 	out.expectInvalidated("{k}b", "{k}c", "{k}d", "{k}g")
 }
 
+// Otherwise a later read, which the client caches, would not be tracked.
+func TestAReadThatAnOverloadRefusesUsesUpItsOptOut(t *testing.T) {
+	const clients, batches = 64, 200
+	w := newWorld(t, gateway.Config{RefuseAfter: 4 * ms})
+	var conns []*conn
+	for range clients {
+		conns = append(conns, w.dial().tracks("OPTOUT").says("CLIENT CACHING NO", "+OK", "GET a", "_"))
+	}
+	w.front.Process().Pause()
+	for _, c := range conns {
+		c.send(slices.Repeat([]string{"CLIENT CACHING NO", "GET a", "CLIENT TRACKINGINFO"}, batches)...)
+	}
+	w.pass(5 * ms)
+	w.ration(w.front.Process(), 5*time.Microsecond, ms/2, 400)
+	for _, c := range conns {
+		for range batches {
+			c.expect("+OK", "…", `%[$"flags" ~[$"on" $"optout"]…`)
+		}
+	}
+	if w.Stats().Overloaded == 0 {
+		t.Error("nothing was refused")
+	}
+}
+
 // expectInvalidated takes those keys in order, in any number of pushes.
 func (c *conn) expectInvalidated(keys ...string) {
 	c.w.t.Helper()

@@ -77,6 +77,7 @@ func (c *client) refuseTheRest() {
 		}
 		c.countCall(spec)
 		c.Socket.Take(size)
+		c.state.Tracking.Asked = false
 	}
 	c.Parser.Reset()
 	c.addRefusals(refused)

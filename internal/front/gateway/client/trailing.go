@@ -5,8 +5,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/gateway/moving"
 	"example.com/baton/internal/front/gateway/queue"
@@ -383,10 +381,7 @@ func (c *client) beginTrail(begun trail.Prelude) {
 		return
 	}
 	c.logDoubt()
-	m := c.moved()
-	m.PopWaited, m.Client.Caching = 0, 0 // the state outlasts both
-	state, _ := cbor.Marshal(m)          // it has only plain fields
-	c.trailing.trail.Begin(state, begun, c.Socket.AppendBuffered(nil))
+	c.trailing.trail.Begin(c.moved().State(), begun, c.Socket.AppendBuffered(nil))
 }
 
 // logWait lets a successor go on with the timeout of the oldest unanswered command.

@@ -4,6 +4,8 @@ package moving
 import (
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/front/trail"
@@ -34,6 +36,18 @@ type Moved struct {
 	Remains *trail.Remains `json:"-"`
 	// Trail is this process's, if it has one. It goes with the connection to a Successor, and comes with it to Adopt.
 	Trail *trail.Trail `json:"-"`
+}
+
+// State encodes what a trail keeps of it. The connection goes on, and a crash may come at any later time. So a field is
+// listed only if it stays true until a command breaks the trail, or does no harm when it is out of date.
+func (m *Moved) State() []byte {
+	lasting := Moved{
+		Client: m.Client, ClusterPort: m.ClusterPort, Owed: m.Owed, Doubts: m.Doubts, Waited: m.Waited, Failed: m.Failed,
+		Tracking: m.Tracking, Tracks: m.Tracks,
+	}
+	lasting.Client.Caching = 0
+	state, _ := cbor.Marshal(lasting) // it has only plain fields
+	return state
 }
 
 // Successor takes connections. Workers call it, so it must not block.
