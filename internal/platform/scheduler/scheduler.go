@@ -84,6 +84,14 @@ func NoClients() stats.Counts { return stats.Counts{} }
 // Places is how many jobs of one class work at once, on a node with so many workers.
 func Places(workers int) int { return max(2, workers/2) }
 
+// PlacesOf is Places for one class. Fills have as many for receiving as for sending.
+func (s *Scheduler) PlacesOf(class Class) int {
+	if class == Urgent || class == Heal || class == Move {
+		return 2 * Places(s.workers)
+	}
+	return Places(s.workers)
+}
+
 // Go does some work on another thread, in its turn.
 func (s *Scheduler) Go(class Class, work func(*Job)) {
 	start := func() { s.host.Go(func() { s.work(class, work) }) }
@@ -135,7 +143,7 @@ func (s *Scheduler) takePlace(class Class, waiter func() func()) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	a := &s.classes[class]
-	if a.placed >= Places(s.workers) {
+	if a.placed >= s.PlacesOf(class) {
 		a.line = append(a.line, waiter())
 		return false
 	}

@@ -45,6 +45,7 @@ type filler struct {
 	source *source
 	conn   *peer.Conn
 	turn   hugeTurn
+	inflow inflow
 }
 
 func (ls *Links) fill(j job) {
@@ -85,7 +86,7 @@ func (ls *Links) passOnPlace() {
 	for _, id := range slices.Sorted(maps.Keys(ls.sources)) {
 		s := ls.sources[id]
 		need := float64(len(s.fills)+len(s.older)) / float64(max(s.fillers, 1))
-		if need > most && ls.mayFill(s, scheduler.Classes) {
+		if need > most && ls.mayFill(s, scheduler.Classes) && !ls.outranked(ls.nextOf(s)) {
 			neediest, most = s, need
 		}
 	}
@@ -111,40 +112,56 @@ func (ls *Links) classOf(j job) scheduler.Class {
 	return classOf(m, p, ls.Endpoint.Member)
 }
 
-// mostUrgent returns the place of the fill that should come next, or -1 if there is none.
-func (ls *Links) mostUrgent(s *source) (place int, class scheduler.Class) {
-	place, class = -1, scheduler.Classes
-	for i, j := range s.fills {
-		if c := ls.classOf(j); c < class {
-			place, class = i, c
-		}
-	}
-	return place, class
+// next is the work that a source should do next.
+type next struct {
+	fill, older int // its place in one of those lists, and -1 in the other; or in both if there is no work
+	class       scheduler.Class
+	flows       bool // it is an inflow
 }
 
-// take returns the next piece of work, or nil to end the filler. Fills come before older history.
+// nextOf puts fills before older history. Within a class, a copy that only lacks some records comes first.
+func (ls *Links) nextOf(s *source) next {
+	n := next{fill: -1, older: -1, class: scheduler.Classes}
+	for i, j := range s.fills {
+		if class, flows := ls.classOf(j), j.kind == partition.Refill; class < n.class || class == n.class && n.flows && !flows {
+			n.fill, n.class, n.flows = i, class, flows
+		}
+	}
+	if n.fill < 0 && len(s.older) > 0 {
+		n.older = max(0, slices.IndexFunc(s.older, func(o *partition.Fetch) bool { return o.Urgent }))
+		n.class, n.flows = scheduler.Move, !s.older[n.older].Urgent
+	}
+	return n
+}
+
+// take returns the next piece of work, or nil to end the filler.
 func (f *filler) take() (work func() error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	s := f.source
 	s.fillers, f.fillers = s.fillers-1, f.fillers-1
-	switch i, class := f.mostUrgent(s); {
-	case !f.mayFill(s, class):
+	n := f.nextOf(s)
+	switch {
+	case !f.mayFill(s, n.class) || s.fillers > 0 && f.outranked(n):
 		return nil
-	case i >= 0:
-		j := s.fills[i]
-		s.fills = slices.Delete(s.fills, i, i+1)
+	case !f.hasTurn(n):
+		work, n.flows = f.awaitTurn, false
+	case n.fill >= 0:
+		j := s.fills[n.fill]
+		s.fills = slices.Delete(s.fills, n.fill, n.fill+1)
 		work = func() error { return f.bringLevel(j) }
-	case len(s.older) > 0:
-		i := max(0, slices.IndexFunc(s.older, func(o *partition.Fetch) bool { return o.Urgent }))
-		o := s.older[i]
-		s.older = slices.Delete(s.older, i, i+1)
+	case n.older >= 0:
+		o := s.older[n.older]
+		s.older = slices.Delete(s.older, n.older, n.older+1)
 		work = func() error { return f.fetchOlder(o) }
 	default:
 		if s.fillers == 0 {
 			delete(f.sources, s.id)
 		}
 		return nil
+	}
+	if n.flows {
+		f.beginInflow(n.class)
 	}
 	s.fillers, f.fillers = s.fillers+1, f.fillers+1
 	return work
@@ -156,6 +173,7 @@ func (f *filler) run() {
 	for work := f.take(); work != nil && !f.stopped.Load(); work = f.take() {
 		err := work()
 		f.turn.end()
+		f.endInflow()
 		if err != nil {
 			f.Log.Debug("fill failed", "from", f.Map().Name(f.source.id), "error", err)
 			f.hangUp()

@@ -110,8 +110,11 @@ func (p *pair) boot(n *node) {
 	h.Go(func() {
 		for ; ; h.Sleep(5 * time.Millisecond) {
 			m, d := p.m, partition.Duties{}
-			k.Copies.Get(0).SetEntry(m.Entries[0], n.Outlet, h.Now())
-			k.Copies.Get(0).Tick(&partition.Tick{Now: h.Now(), NowMs: 1, Map: m, Full: func(partmap.NodeID) admit.Shortage { return 0 }, Doubted: func(partmap.NodeID) bool { return false }}, &d)
+			for i, e := range m.Entries {
+				c := k.Copies.Get(record.PartitionID(i))
+				c.SetEntry(e, n.Outlet, h.Now())
+				c.Tick(&partition.Tick{Now: h.Now(), NowMs: 1, Map: m, Full: func(partmap.NodeID) admit.Shortage { return 0 }, Doubted: func(partmap.NodeID) bool { return false }}, &d)
+			}
 			for _, f := range d.FetchOld {
 				n.FetchOlder(f)
 			}
@@ -130,12 +133,17 @@ func (p *pair) await(what string, done func() bool) {
 // write saves some records of 2 KB on an active.
 func (p *pair) write(n *node, records int) {
 	p.Helper()
+	p.writeTo(n.Copies.Get(0), n, records)
+}
+
+func (p *pair) writeTo(c *partition.Copy, n *node, records int) {
+	p.Helper()
 	h, done := n.Process(), false
 	h.Go(func() {
 		var txn partition.Txn
 		var g partition.Gate
 		for range records {
-			for n.Copies.Get(0).Begin(&txn, 0, admit.Change, &partition.Request{Now: h.Now(), Waker: nobody{}}).Outcome != partition.Go {
+			for c.Begin(&txn, 0, admit.Change, &partition.Request{Now: h.Now(), Waker: nobody{}}).Outcome != partition.Go {
 				h.Sleep(time.Millisecond)
 			}
 			p.written++

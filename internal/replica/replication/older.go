@@ -114,6 +114,7 @@ func (f *filler) draftOlder(o *partition.Fetch, got *older) error {
 		case s.Last != last || s.LastBranch() != branch:
 			return fmt.Errorf("asked for record %d, and was sent %d: %w", last, s.Last, record.ErrMalformed)
 		}
+		f.noteInflow()
 		s.Run, last, branch = bytes.Clone(s.Run), s.First-1, s.Previous
 		got.drafts, got.class = append(got.drafts, o.Draft(&s)), h.Advice.heed(f.scheduler)
 		if got.room > 0 {

@@ -105,6 +105,7 @@ func (f *filler) fetchSnapshot(r *refill, q bulkRequest) (*partition.Intake, err
 			break
 		}
 		block := frame[len(advice{}):]
+		f.noteInflow()
 		class = advice(frame).heed(f.scheduler)
 		f.scheduler.Run(class, func(j *scheduler.Job) {
 			err = in.Add(block)
@@ -114,6 +115,7 @@ func (f *filler) fetchSnapshot(r *refill, q bulkRequest) (*partition.Intake, err
 			return nil, err
 		}
 	}
+	f.endInflow()
 	to := f.awaitAsker(r)
 	if to == nil {
 		return nil, partition.ErrEpochChanged
