@@ -104,14 +104,29 @@ func (s subject) rebuild(ctx context.Context) (outcome, error) {
 	if err := s.Wait(ctx, func(now *admin.Status) bool { return !slices.ContainsFunc(now.Partitions, planned) }); err != nil {
 		return outcome{}, err
 	}
-	o, err := s.timeMove(ctx, func() error { return nil }, hasAllCopies, data)
-	o.struck = []*testcluster.Node{victim}
+	var half time.Duration
+	began, most := time.Now(), 0
+	o, err := s.timeMove(ctx, func() error { return nil }, func(now *admin.Status) bool {
+		short := shortOfCopies(now)
+		if most = max(most, short); 2*short <= most {
+			half = cmp.Or(half, time.Since(began))
+		}
+		return short == 0
+	}, data)
+	o.struck, o.note = []*testcluster.Node{victim}, fmt.Sprintf("half after %.1f s; %s", half.Seconds(), o.note)
 	return o, err
 }
 
-func hasAllCopies(s *admin.Status) bool {
-	return !slices.ContainsFunc(s.Partitions, func(p admin.Partition) bool { return !p.Serving || len(p.Replicas) < copies-1 })
+func shortOfCopies(s *admin.Status) (count int) {
+	for _, p := range s.Partitions {
+		if !p.Serving || len(p.Replicas) < copies-1 {
+			count++
+		}
+	}
+	return count
 }
+
+func hasAllCopies(s *admin.Status) bool { return shortOfCopies(s) == 0 }
 
 // loseTwo times the outage of the partitions that two nodes share.
 func (s subject) loseTwo(ctx context.Context) (outcome, error) {
