@@ -68,7 +68,7 @@ var policies = [Classes]policy{
 }
 
 // cost is how long the class must wait from the start of a step until the next: at its present share, and at its floor.
-func (p *policy) cost(took time.Duration, bytes, workers int, r *room) (cost, floorCost time.Duration) {
+func (p *policy) cost(took time.Duration, bytes, workers int, r *room, level float64) (cost, floorCost time.Duration) {
 	at := func(share float64) time.Duration { return time.Duration(float64(took) / (share * float64(workers))) }
 	floorCost = math.MaxInt64
 	if rate := max(p.floorRate, p.floorWrites*r.journalRate); rate > 0 {
@@ -81,5 +81,5 @@ func (p *policy) cost(took time.Duration, bytes, workers int, r *room) (cost, fl
 	if r.strain == 0 { // caps are for the sake of writes
 		most = uncapped
 	}
-	return min(floorCost, at(p.floor*math.Pow(most/p.floor, r.dials[p.tolerance].level))), floorCost
+	return min(floorCost, at(p.floor*math.Pow(most/p.floor, level))), floorCost
 }

@@ -40,6 +40,8 @@ const (
 	// jobs of a class may do so at once.
 	tenure          = 50 * time.Millisecond
 	mostOverstaying = 6
+	// healPause is the longest gap between two steps of one healing.
+	healPause = 100 * time.Millisecond
 )
 
 // Scheduler is safe for concurrent use.
@@ -53,6 +55,8 @@ type Scheduler struct {
 	room    room
 	classes [Classes]account
 	lanes   map[any][]func(*Job) // for each key with a job in line or running, the jobs behind that
+
+	healsUntil host.Instant
 }
 
 // account is what a class has used, and who waits for it.
@@ -259,13 +263,24 @@ func (s *Scheduler) book(class Class, began, now host.Instant, bytes int) (due h
 	defer s.mu.Unlock()
 	a, p, took := &s.classes[class], &policies[class], now.Sub(began)
 	a.Worked, a.Bytes = a.Worked+took, a.Bytes+int64(bytes)
-	cost, floorCost := p.cost(took, bytes, s.workers, &s.room)
+	cost, floorCost := p.cost(took, bytes, s.workers, &s.room, s.levelFor(class, now))
 	a.paidAt = min(max(a.paidAt, began.Add(-credit)).Add(min(cost, took+longestRest)), max(a.paidAt, now).Add(longestRest))
 	a.floorPaidAt = min(max(a.floorPaidAt, began.Add(-credit)).Add(floorCost), now.Add(2*credit))
 	if p.cap > 0 && (!p.routine || a.floorPaidAt > now) {
 		s.room.dials[p.tolerance].want(a.paidAt)
 	}
 	return a.paidAt, a.floorPaidAt > now
+}
+
+// levelFor keeps moves at their floor while the node heals. They would else use up the delay that both may cause.
+func (s *Scheduler) levelFor(class Class, now host.Instant) float64 {
+	switch {
+	case class == Heal:
+		s.healsUntil = now.Add(healPause)
+	case class == Move && now < s.healsUntil:
+		return 0
+	}
+	return s.room.dials[policies[class].tolerance].level
 }
 
 // Usage returns what each class has done, and how much of the way from their floors to their caps they are given.

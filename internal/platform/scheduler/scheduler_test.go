@@ -129,6 +129,24 @@ func TestFillsMakeWritesTakeTwiceAsLongAtMost(t *testing.T) {
 	r.between("the share", share, 0.3, 0.42)
 }
 
+func TestAMoveLeavesItsRoomToHealing(t *testing.T) {
+	r, heals := newRig(t), true
+	r.clients(func() time.Duration { return 2 * ms })
+	r.endless(Move, 256<<10)
+	r.Go(Heal, func(j *Job) {
+		for ; heals; j.Step(256 << 10) {
+			r.host.Sleep(ms)
+		}
+	})
+	r.run(time.Second)
+	_, rate := r.share(Move, time.Second)
+	r.between("the move, in MiB a second", rate, 7, 9)
+	heals = false
+	r.run(200 * ms)
+	share, _ := r.share(Move, time.Second)
+	r.between("its share afterwards", share, 0.95, 1)
+}
+
 func TestEachClassKeepsItsFloorWhenClientsSuffer(t *testing.T) {
 	r, took := newRig(t), 2*ms
 	r.clients(func() time.Duration { return took })
