@@ -54,7 +54,7 @@ var policies = [Classes]policy{
 	Backfill: {name: "backfill", floor: 0.05, cap: uncapped, floorRate: 32 * mib, floorWrites: 0.5},
 	Seed:     {name: "seed", floor: 0.05, cap: uncapped, floorRate: 32 * mib, floorWrites: 0.5, tolerance: forFills},
 	// At twice the journal's rate, a fill ends before the history that it pins has grown by half of the data.
-	Heal: {name: "heal", floor: 0.02, cap: uncapped, floorRate: 16 * mib, floorWrites: 2, tolerance: forFills},
+	Heal: {name: "heal", floor: 0.02, cap: uncapped, floorRate: 64 * mib, floorWrites: 2, tolerance: forFills},
 	Move: {name: "move", floor: 0.01, cap: uncapped, floorRate: 8 * mib, tolerance: forFills},
 	// Saving and applying an expiry costs the cluster nine times as much as logging it.
 	Expiry: {name: "expiry", floor: 0.05, cap: 0.5, routine: true},

@@ -159,7 +159,7 @@ func TestEachClassKeepsItsFloorWhenClientsSuffer(t *testing.T) {
 	}
 	r.run(100 * ms)
 	_, rate := r.share(Heal, time.Second)
-	r.between("healing, in MiB a second", rate, 15, 17)
+	r.between("healing, in MiB a second", rate, 62, 66)
 	_, rate = r.share(Move, time.Second)
 	r.between("a move, in MiB a second", rate, 7, 9)
 	for class, want := range map[Class]float64{Urgent: 1, Command: 0.5, Stream: 0.25} {
@@ -192,7 +192,7 @@ func TestANodeWithNoClientsHeedsThoseOfOthers(t *testing.T) {
 	})
 	r.run(time.Second)
 	_, rate := r.share(Heal, time.Second)
-	r.between("healing, in MiB a second", rate, 15, 17)
+	r.between("healing, in MiB a second", rate, 62, 66)
 }
 
 func TestSlowWritesThatWorkDoesNotCauseBecomeUsual(t *testing.T) {
