@@ -129,6 +129,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [memory](memory.md): Bounding a node's memory: placement, compaction and the allowance
 - [scheduler](scheduler.md): One scheduler for all the work that is not a short request
 - [healing](healing.md): Pacing moves and rebuilds
+- [fills-in-turn](fills-in-turn.md): Healing sooner, and what would make two losses a failover
 - [large-data](large-data.md): Fills at the pace of the hardware, and serving while a node loads
 - [long-commands](long-commands.md): Long commands borrow the keys instead of holding the lock
 - [long-scripts](long-scripts.md): Letting a large script finish, with no write left in doubt

@@ -88,9 +88,9 @@ func NoClients() stats.Counts { return stats.Counts{} }
 // Places is how many jobs of one class work at once, on a node with so many workers.
 func Places(workers int) int { return max(2, workers/2) }
 
-// PlacesOf is Places for one class. Fills have as many for receiving as for sending.
-func (s *Scheduler) PlacesOf(class Class) int {
-	if class == Urgent || class == Heal || class == Move {
+// placesOf gives an outage twice the threads. Other fills gain little by them, and clients feel it (journal/fills-in-turn.md).
+func (s *Scheduler) placesOf(class Class) int {
+	if class == Urgent {
 		return 2 * Places(s.workers)
 	}
 	return Places(s.workers)
@@ -147,7 +147,7 @@ func (s *Scheduler) takePlace(class Class, waiter func() func()) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	a := &s.classes[class]
-	if a.placed >= s.PlacesOf(class) {
+	if a.placed >= s.placesOf(class) {
 		a.line = append(a.line, waiter())
 		return false
 	}

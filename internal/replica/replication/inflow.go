@@ -52,7 +52,8 @@ func (ls *Links) outranked(n next) bool {
 
 func (ls *Links) hasTurn(n next) bool {
 	above, beside := ls.flowing(n.class)
-	return !n.flows || n.class == scheduler.Urgent || above == 0 && beside < ls.scheduler.PlacesOf(n.class)
+	most := 2 * scheduler.Places(len(ls.Workers)) // so that the places stay busy while some wait for the network
+	return !n.flows || n.class == scheduler.Urgent || above == 0 && beside < most
 }
 
 func (f *filler) awaitTurn() error {
