@@ -27,11 +27,28 @@ We logged each node's level, its mean write and each class's bytes, three times 
 ## The changes
 
 1. **Turns** (`replication/inflow.go`). A node takes four snapshots at a time, or one for each worker, and begins none while a more urgent one flows. One that has stopped for 250 ms does not count.
-2. **Twice the places** for fills. With the level held at its highest, no limit on places took a rebuild to 2.4 s, from about 3.7, in one run each.
+2. **Twice the places** for the fills that end an outage. At first all fills had them (below).
 3. **Moves and older history stay at their floor** while the node sends or takes healing.
 4. **Healing's floor is 64 MiB a second,** sent and taken together. That is half of a network of 1 Gbit/s. On a slower one, healing now fills the line, as it did at 100 Mbit/s before.
 
-RESULTS
+## Results
+
+`go run ./benchmarks large --gb 2 --keys 300000 --server-cpus 0-15 --load-cpus 20-29 --events add,two,rebuild --serve=--rebuild-after=4s`, on a machine of its own with one virtual disk, whose speed varied from 1.1 to 2.9 GB a second. The builds took turns. No request failed, and no live node was failed over.
+
+| Three runs each | Before | All four, with twice the places for every fill |
+|---|--:|--:|
+| Rebuild, s | 3.5, 10.3, 4.2 | 1.9, 2.9, 7.1 |
+| Over the disk's limit | 5.8, 13, 2.8 | 2.7, 3.2, 7.1 |
+| Half of the partitions whole after, s | 1.9, 7.9, 2.2 | 1.1, 1.4, 6.1 |
+| Write p99, ms | 47, 47, 13 | 9, 10, **1,168** |
+| Adding a node, s | 8.4, 4.6, 7.1 | 10.1, 4.6, 3.9 |
+| Write p99, ms | 36, 12, 60 | **122, 185,** 16 |
+| Outage when two are lost, s | 1.4, 1.2, 2.2 | 1.4, 0.8, 0.8 |
+| Over the disk's limit | 3.5, 2.0, 2.4 | 2.8, 1.3, 1.3 |
+
+The slow writes were not traced, and the host held the cores back in that third run. But [an earlier trial](large-data.md#what-is-measured) of twice the threads had such writes too, so only an outage keeps them.
+
+On four cores of a crowded machine, with 0.6 GB a node, turns and places alone did not shorten a rebuild: 3.5 and 4.7 s, against 3.0, 3.7 and 7.7. Half of it was done after 1.2 and 1.8 s, against 2.2. With the two changes of pace as well it took 3.4 and 3.5 s, against 7.8 and 6.0 in turn with them. Those two were not measured apart.
 
 ## Not chosen
 

@@ -39,7 +39,8 @@ About one simulated seed in 300 fails, and any change of timing deals the seeds 
 - [The surge](../docs/performance.md#a-surge) misses its p99 through one gateway, and at times on sixty nodes. Its faults, and the rate with no overload, have had no quiet run.
 - [A bare write in doubt](many-links.md#a-bare-write-in-doubt) holds up its connection's healthy partitions.
 - [The pulse](pulse.md) has not run on more than 36 real nodes, nor across machines. That a node gives up its roles for a spent quota has been tested only in the simulator. One with 3% of a core left 23 writes in doubt.
-- Not begun: voters with no copies, resigning for slow commits, the drills at sixty nodes, quick healing, and every run on separate machines.
+- Not begun: voters with no copies, resigning for slow commits, the drills at sixty nodes, and every run on separate machines.
+- [Healing](fills-in-turn.md) still misses 2.5 times the disk's limit, and adding or draining a node is no quicker. Nobody has traced the slow writes that more threads for fills seem to bring.
 
 ## Ground
 
