@@ -20,13 +20,36 @@ The counts of instructions are within 0.5% of what they were.
 
 ## What each gains
 
-Both builds ran at once on four crowded cores, with three nodes, a gateway of 24 workers and the full on-sale. These are shares of one profile each.
+Three nodes of two workers shared six cores of a quiet machine, with folders in memory. A gateway of 24 workers had cores of its own, and carried the full on-sale on 256 pipelines of 32 for 5 s. The builds were f67bd0f7 with and without the three changes, in turn, and every answer was checked.
 
-| Share of the nodes' time | Before | After |
+| Three runs | Without | With | Ratio in each turn |
+|---|---|---|---|
+| Thousands of operations a second | 577, 694, 765 | 636, 760, 809 | 1.10, 1.10, 1.06 |
+| The nodes' µs for an operation | 8.6, 7.6, 7.3 | 7.8, 7.0, 6.9 | 0.90, 0.92, 0.95 |
+
+The changes were not timed apart. These are the median shares of their functions in those runs' profiles.
+
+| Share of the nodes' time | Without | With |
 |---|--:|--:|
-| Ids, with their prefetching | 7.5% | 4.6% |
-| Growing slices | 3.0% | 1.1% |
-| Replicas' looking ahead | 1.0% | 0.6% |
+| Ids, with their prefetching | 6.1% | 3.7% |
+| Putting answers into sheaves, and giving them | 7.3% | 4.8% |
+| The collector's background work | 2.4% | 1.1% |
+| Replicas' looking ahead | 1.4% | 1.5% |
+
+So ids and sheaves gain about the same, and **prefetching segments shows no gain here.** With 200 keys a partition has one segment. It was aimed at the fleet's profile, which has not been taken again. We expect little from any of this with one to three links, and did not measure that.
+
+## What did not pay
+
+These ran in the same sitting, three times each.
+
+| Design | Thousands a second, without | With |
+|---|---|---|
+| [Prefetching about 8 lines for a direct glance, not 18](patches/less-prefetching-for-glances.patch), and only its lock for writing: direct pipelines on three nodes | 518, 565, 653 | 514, 569, 659 |
+| The same, with the 24 workers | 636, 760, 809 | 644, 759, 814 |
+| The same, on a lone node | 935, 1,006, 1,035 | 987, 1,017, 1,059 |
+| A new `packaging/baton.pgo`, taken on a crowded machine, in place of the old one: `benchmarks onsale`, pipelines | 415, 444, 480 | 405, 416, 491 |
+
+A build with no profile served 369, 440 and 474 in that last case. Prefetches were 9% of a lone node's profile, and we took that for waste. Probably only those of the lines that are needed stall.
 
 ## Not built
 

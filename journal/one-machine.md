@@ -40,6 +40,7 @@ On a lone node, a pipeline's first read waits until [every worker has acted on i
 |---|---|
 | Guess, as [a gateway does](early-reads.md) | Not built. A write must wait for its connection's guessed reads of that key. With this skew nearly every pipeline has such a pair, so the wait would only move. |
 | Hold messages until the poll ends, and not reads | Not built, and the most promising. On a lone node all publishers are in one process, and a pipeline of keys would never wait. But scripts, transactions, key events and links all publish, and each would need the rule. |
+| Start the poll at the end of a group, and not a round later | 973, 1,014 and 1,062 for 935, 1,006 and 1,035, in a later sitting at f67bd0f7. That is within the noise, so it was dropped. |
 | One poll for all workers | Not built. A sleeping worker is already woken only once, and a read would wait for half a poll more. |
 
 We expected locks on hot partitions to stop the scaling. Spinning is under 2% of the profile.

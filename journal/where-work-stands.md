@@ -21,7 +21,7 @@ About one simulated seed in 300 fails, and any change of timing deals the seeds 
 - A new tester for the pulse, the piles, the direct clients' short way, the script cache, and the removal of level 3. TLS on the gateway's short way has no test.
 - No second reader yet: the slower sync at the end of `TestAReadWaitsForAWriteThatBeganInAnotherSlot`; `check/outages.go`; `strandedLoan`'s seed node; the plant `write-passes-reads`, which turns an invariant off; the two plants of sheaves that became `rare`; the optional first end in `TestEndsRollbacksAndSnapshotsReachTheClient`. `check/turns.go` is wider than its cause.
 - Nor have these changes to the simulator and checker had one: which seeds get beats, the general way, level 4 or large values; the fault of starvation in the lists; `level_test.go`; `workload/messages.go`; the scouts, which give a group up to 2.1 timeouts in all; their hints; and the planted bugs' widening search.
-- `e2e/testdata/format-5.zip` predates shared loans and floors, and `packaging/baton.pgo` predates the short ways. Write both again.
+- `e2e/testdata/format-5.zip` predates shared loans and floors. Write it again. `packaging/baton.pgo` predates the short ways, but [a new one gained nothing](cost-of-links.md#what-did-not-pay).
 
 ## Speed
 
