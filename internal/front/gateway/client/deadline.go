@@ -16,11 +16,17 @@ type held struct {
 	worked       time.Duration // the client's, when it began
 }
 
-// hold is called whenever the next command has to wait. If a timeout has just ended the last hold, that goes on. Otherwise
-// a pipeline would take one timeout after another.
+// holdGoesOn reports that the last hold has not ended, or that a timeout has only just ended it. Otherwise a pipeline
+// would take one timeout after another.
+func (c *client) holdGoesOn() bool {
+	now := c.worker.Now
+	return c.held.ended == host.Never || c.held.ended == now && c.timedOutAt == now
+}
+
+// hold is called whenever the next command has to wait.
 func (c *client) hold() {
-	if now := c.worker.Now; c.held.ended != host.Never && (c.held.ended != now || c.timedOutAt != now) {
-		c.held = held{began: now, worked: c.worked}
+	if !c.holdGoesOn() {
+		c.held = held{began: c.worker.Now, worked: c.worked}
 	}
 	c.held.ended = host.Never
 	c.extendRun()
@@ -29,7 +35,7 @@ func (c *client) hold() {
 // fixDue is called when the next command has to wait for a window.
 func (c *client) fixDue() {
 	c.waiting.Due, c.waiting.Worked = c.nextTimeout()
-	if c.waiting.HeldAt = c.worker.Now; c.held.ended == host.Never {
+	if c.waiting.HeldAt = c.worker.Now; c.holdGoesOn() {
 		c.waiting.HeldAt = c.held.began
 	}
 }
