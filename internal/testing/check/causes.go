@@ -14,6 +14,9 @@ import (
 // errIDLost starts the error that blames a restore or a recovery.
 const errIDLost = "UNKNOWN The cluster has been restored or recovered"
 
+// idleIDTime is how long a gateway keeps an id that it does not use, and so how late it may find that one was lost.
+const idleIDTime = int64(5 * time.Minute)
+
 // inquest is what the record says of a call that a gateway answered UNKNOWN.
 type inquest struct {
 	*call
@@ -78,6 +81,8 @@ func (k *checker) checkCauses() {
 func (k *checker) lacksCause(q *inquest) string {
 	switch text := q.Reply.(Error).Text; {
 	case !k.afterLoss(q.call), k.outlastedItsReply(q.call):
+		return ""
+	case strings.HasPrefix(text, errIDLost) && k.lossEnded != 0 && q.sent-k.lossEnded < idleIDTime:
 		return ""
 	case strings.HasPrefix(text, errIDLost):
 		return "there was no restore or recovery"

@@ -103,6 +103,8 @@ func TestGatewayRules(t *testing.T) {
 		"a message is stuck in a fault":  {[]check.Event{nodeDown, messageAt(3000), callAt("y", 3400, "INCR n", int64(1))}, ""},
 		"it is stuck long after one":     {[]check.Event{nodeDown, messageAt(7000), callAt("y", 7400, "INCR n", int64(1))}, check.RuleCause},
 		"an id is lost in a recovery":    {[]check.Event{{Kind: check.KindLoss, Source: "x", Sent: 2e9, Got: 2e9}, idLost}, ""},
+		"that shows only afterwards":     {[]check.Event{{Kind: check.KindLoss, Source: "x", Sent: 6e7, Got: 6e7}, idLost}, ""},
+		"it shows too long afterwards":   {[]check.Event{{Kind: check.KindLoss, Source: "x", Sent: 6e7, Got: 6e7}, with(idLost, func(e *check.Event) { e.Sent, e.Got = 400e9, 401e9 })}, check.RuleCause},
 		"it is lost without one":         {[]check.Event{nodeDown, idLost}, check.RuleCause},
 		"a message's doubt with no fault": {[]check.Event{with(relayed("x", 100, 1000, "PUBLISH news <1>", unknown), func(e *check.Event) {
 			e.Kind, e.Note = check.KindPublish, "news"

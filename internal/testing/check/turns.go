@@ -30,7 +30,7 @@ func (k *checker) checkUnserved() {
 		if x.Atomic {
 			k.gateways.keepsTurnsFrom = min(k.gateways.keepsTurnsFrom, x.Sent)
 		}
-		if x.Crosses && slices.ContainsFunc(unserved, func(c *call) bool { return x.sent <= c.got && k.waitBegan(c) <= x.got }) {
+		if mayCross(x) && slices.ContainsFunc(unserved, func(c *call) bool { return x.sent <= c.got && k.waitBegan(c) <= x.got }) {
 			crossings = append(crossings, x)
 		}
 	}
@@ -39,7 +39,7 @@ func (k *checker) checkUnserved() {
 	for _, c := range unserved {
 		switch ahead := excused[c.conn]; {
 		case ahead != nil && c.Sent < ahead.Got:
-		case c.Crosses && k.ranOutOfTurns(c, crossings):
+		case mayCross(c) && k.ranOutOfTurns(c, crossings):
 			excused[c.conn] = c
 			k.report.Outwaited++
 		default:
@@ -47,6 +47,9 @@ func (k *checker) checkUnserved() {
 		}
 	}
 }
+
+// mayCross adds the bare commands of a cluster that may have reached format level 5, though their clients cannot be sure.
+func mayCross(c *call) bool { return c.Crosses || c.Run != 0 && spansSlots(c) && hasSeveralGroups(c) }
 
 // waitBegan returns the start of the last timeout for which a call was unanswered.
 func (k *checker) waitBegan(c *call) int64 {

@@ -23,6 +23,7 @@ func TestOnlyAFaultAndRivalsTogetherExcuseARefusalInACalm(t *testing.T) {
 	recovery := func(ms int64) check.Event {
 		return check.Event{Kind: check.KindReturn, Source: "x", Sent: ms * 1e6, Got: ms * 1e6}
 	}
+	bare := alone(1, 3000, 950, "DEL a b", unavailable)
 	watch := func(conn int, ms int64, keys string) check.Event { return alone(conn, ms, 10, "WATCH "+keys, "OK") }
 	writer, onlyC := across(2, 3150, 50, "DEL a, GET b", []any{int64(0), nil}), across(1, 3000, 950, "SET c <1/0>", unavailable)
 	for name, c := range map[string]struct {
@@ -49,6 +50,8 @@ func TestOnlyAFaultAndRivalsTogetherExcuseARefusalInACalm(t *testing.T) {
 		"younger ones fill a lull":  {[]check.Event{atLevel5, fault(3300, 3400), older, rival(3, 3700, both), refused}, false},
 
 		"the rival writes a key that it watches": {[]check.Event{outage, writer, watch(1, 2900, "a"), onlyC}, true},
+		"it is bare, at any level":               {[]check.Event{outage, early, bare}, true},
+		"it surely ran in parts":                 {[]check.Event{outage, early, with(bare, func(e *check.Event) { e.Unbundled = true })}, false},
 		"a recovery ends the outage":             {[]check.Event{fault(3300, 3400), recovery(3600), early, refused}, true},
 		"the recovery takes too long":            {[]check.Event{fault(3300, 3400), recovery(3920), early, refused}, false},
 		"the rival only reads that key":          {[]check.Event{outage, writer, watch(1, 2900, "b"), onlyC}, false},

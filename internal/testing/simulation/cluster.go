@@ -92,6 +92,7 @@ type cluster struct {
 	load        *workload.Workload
 	record      *check.Recorder
 	epochs      map[epochID]*epoch
+	parents     parents
 	written     written
 	timelines   map[int][]moment // by partition, if there is a limit on age
 	clockSpread time.Duration    // the furthest that the nodes' clocks have been apart
@@ -106,7 +107,7 @@ type cluster struct {
 
 // runCluster founds a cluster, lets the plot break it and bring it back, and checks the outcome.
 func runCluster(r *run, shape shape, plot func(*cluster) error) error {
-	c := &cluster{ledger: newLedger(r), shape: shape, epochs: map[epochID]*epoch{}}
+	c := &cluster{ledger: newLedger(r), shape: shape, epochs: map[epochID]*epoch{}, parents: parents{}}
 	c.record = check.NewRecorder("sim", 0, func() int64 { return 1 + int64(r.world.Now()) })
 	r.tracef("%+v", c.shape)
 	c.build()

@@ -44,6 +44,15 @@ func (known parents) complete(p int, log record.FailoverLog) record.FailoverLog 
 	return log
 }
 
+// noteParents learns from every copy, since a log may be pruned before a disaster begins.
+func (c *cluster) noteParents() {
+	for _, s := range c.inService() {
+		for p := 0; s.view() != nil && p < len(c.latest.Entries); p++ {
+			c.parents.complete(p, s.copyOf(p).FailoverLog())
+		}
+	}
+}
+
 func (l *logEnd) covers(other logEnd) bool {
 	_, agreed := record.Agree(other.branches, other.Point, l.branches, l.Point)
 	return agreed.Seq >= other.Seq

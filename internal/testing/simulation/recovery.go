@@ -29,14 +29,13 @@ type rescue struct {
 
 	forced    map[int]forcing // by partition
 	holdings  map[holding]heldLog
-	parents   parents
 	preferred []string // the nodes whose copies the operator keeps, if there are rivals
 	forgotten uint64   // a line that the later ones need not outnumber, since they know nothing of it
 }
 
 func (c *cluster) beginRescue() {
 	c.noteBranches()
-	c.rescue = rescue{rescuing: true, treasure: c.findTreasure(), forced: map[int]forcing{}, holdings: map[holding]heldLog{}, parents: parents{}}
+	c.rescue = rescue{rescuing: true, treasure: c.findTreasure(), forced: map[int]forcing{}, holdings: map[holding]heldLog{}}
 	c.dataLost = true
 	c.noteHoldings()
 }
@@ -65,6 +64,7 @@ func (c *cluster) surviveDisasters() error {
 	c.every(20*time.Millisecond, func() bool {
 		c.guardTreasure()
 		c.noteBranches()
+		c.noteParents()
 		if c.forced != nil {
 			c.auditFences()
 			c.noteHoldings()
