@@ -162,6 +162,7 @@ An entry tells of the code as it was then, so some name packages that have since
 ## Testing
 
 - [scouts](scouts.md): Finding a valid order of a group's calls where a depth-first search ran out of time
+- [fresh-seeds](fresh-seeds.md): What 19,280 new seeds found, by commit
 - [hints](hints.md): Letting the simulator say what was logged where no consumer saw it, without trusting that
 - [simulator](simulator.md): What the simulator runs, what it checks and what it found
 - [checking-large-records](checking-large-records.md): Checking a record one partition at a time, and what still grows with it

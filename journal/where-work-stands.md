@@ -8,8 +8,9 @@ Delete each line when it is done.
 
 ## Failures that can turn CI red
 
-About one simulated seed in 300 fails, and any change of timing deals the seeds anew. The planted bugs' control runs several hundred, mostly for `count-passes-a-loan`, `journal-never-syncs`, `refill-undoes-the-tail` and `recovers-from-the-shortest-log`.
+[One simulated seed in 1,600](fresh-seeds.md) failed, each time in a new or rare way, and any change of timing deals the seeds anew. The planted bugs' control runs several hundred, mostly for `count-passes-a-loan`, `journal-never-syncs`, `refill-undoes-the-tail` and `recovers-from-the-shortest-log`.
 
+- `P8 answered` for [a command behind a slow transaction](fresh-seeds.md#what-is-left) (`sweeps` 6000210 at 0668a070).
 - A few [scripted tests](bugs/tests-that-held-under-one-seed.md) fail under some other seeds of their worlds.
 - `P8 answered`, if a transaction has [waited over 0.7 s](bugs/a-wait-left-no-time-for-a-failover.md) for its keys when a node is starved. No seed has shown that yet.
 - The checker's [search](scouts.md) is still exponential at worst. Runs on real processes have no [hints](hints.md).

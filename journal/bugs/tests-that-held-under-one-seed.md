@@ -17,6 +17,6 @@ To repeat it, add a number from the environment to the seed of `dice` and to `se
 | `TestAForcedRecoveryRevivesNoRefusedWrite` | 1 of 30 | It could heal its cut before the replicas had sealed, and the write then rightly survived. | It waits 50 ms first. | 0 of 40 |
 | `TestAVoterThatMissedTheirEntriesLearnsTheFloors` | 1 of 48 | Its last read met a handover. | It lets the cluster settle first. | 0 of 24 |
 
-The restarts' last failure was 0.6 ms over the limit. `TestABareWriteBehindACommandThatMetAnOutageHasTimeToRun` fails under 2 seeds of 100, and was not traced.
+The restarts' last failure was 0.6 ms over the limit. `TestABareWriteBehindACommandThatMetAnOutageHasTimeToRun` fails under 2 seeds of 100, and was not traced. Nor was one failure in 14 seeds of `TestALinkThatSuddenlySlowsLeavesNoWriteInDoubt`, at 08f576eb.
 
 In the last failure of the open loans, all 20 `COPY`s got `OOM` with room for 4. Probably the loans' own reservations had filled a node that is also the home's replica, so the home refused them. That was not traced.
