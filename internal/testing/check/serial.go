@@ -151,12 +151,12 @@ func (g *precedence) addStep(p *partition, s step, writer *call, keys []string, 
 }
 
 // earliestIn returns when a gap's first change of a key can have taken effect. That is before the gap began only for a
-// crossing's part, which a lender logs after its home has committed it.
+// crossing's part, which a lender logs after its home has committed it. Any call of a run may be one.
 func (p *partition) earliestIn(gap step, key string) int64 {
 	from := gap.notBefore
 	for _, c := range p.groups[Tag(key)] {
 		open := c.Fate == doubtful || c.Fate == answered && c.got >= gap.notBefore
-		if !c.Crosses || c.Mark == "" || c.sent >= from || !open {
+		if !c.Crosses && c.Run == 0 || c.Mark == "" || c.sent >= from || !open {
 			continue
 		}
 		shown := p.marks[c.Mark]

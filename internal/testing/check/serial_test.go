@@ -69,11 +69,15 @@ func TestAPartMayBeInALaterGap(t *testing.T) {
 			callAt("y", 6020, "CHANGES.LOG 1", opened(1, 1, start)),
 		)...)
 	}
+	reader := across(1, 100, 300, "SET a <1/0>, GET b", []any{"OK", "<3>"})
+	early := with(alone(3, 90, 310, "SET b <3>", "OK"), func(e *check.Event) { e.Mark = "<3>" })
 	for name, c := range map[string]struct {
 		events []check.Event
 		want   []check.Rule
 	}{
-		"it finds the key expired": {record("<1/1>", across(1, 100, 300, "SET a <1/0>, GET b, SET b <1/1>", []any{"OK", nil, "OK"})), nil},
+		"it reads a write that may be in a bundle": {record("<3>", reader, alone(3, 90, 310, "MGET a b", []any{nil, nil}), early), nil},
+		"that write is alone":                      {record("<3>", reader, early), []check.Rule{check.RuleSerial}},
+		"it finds the key expired":                 {record("<1/1>", across(1, 100, 300, "SET a <1/0>, GET b, SET b <1/1>", []any{"OK", nil, "OK"})), nil},
 		"it reads a plain write of the gap": {record("<3>",
 			across(1, 100, 300, "SET a <1/0>, GET b", []any{"OK", "<3>"}),
 			with(alone(3, 350, 10, "SET b <3>", "OK"), func(e *check.Event) { e.Mark = "<3>" }),
