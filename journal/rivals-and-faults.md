@@ -64,7 +64,7 @@ That seed had drawn sockets of 2 KiB, and threads that lose their core for up to
 | Sockets of 256 KiB | 0 of 32 |
 | No large values (`sweeps`) | 0 of 80 |
 
-So the level was not the cause. The test was wrong: a calm is of a healthy cluster, and this one was overloaded with no fault, where the manual allows refusals. Such a seed keeps its storm, and its preemptions then shorten to 1 ms. No rule has changed.
+So the level was not the cause. The test was wrong: a calm is of a healthy cluster, and this one was overloaded with no fault, where the manual allows refusals. Such a seed keeps its storm, and gets the calm's three faults under every other rule. Its preemptions then shorten to 1 ms, only for the calm. No rule has changed. Of 64 seeds that were forced into that world, 63 then passed, and the other showed [a bug of the checker](bugs/checker-misdated-a-part-in-a-gap.md#a-bundles-writes-are-parts-too).
 One of the 80 also broke `P5 progress`, as its consumers did not drain in time.
 
 ## Two things that the excuse left out

@@ -20,9 +20,9 @@ Delete each line when it is done.
 
 - 10,000 new seeds; a [check of all promises](promises-under-faults.md) at a high rate, with gateway faults, on the short ways, early reads and beats. Its long pipelines of contended transactions passed 40 s on starved cores, which needs one quiet run.
 - A new tester for the pulse, the piles, the direct clients' short way, the script cache, and the removal of level 3. TLS on the gateway's short way has no test.
-- No second reader yet: the slower sync at the end of `TestAReadWaitsForAWriteThatBeganInAnotherSlot`; `check/outages.go`; `strandedLoan`'s seed node; the plant `write-passes-reads`, which turns an invariant off; the two plants of sheaves that became `rare`; the optional first end in `TestEndsRollbacksAndSnapshotsReachTheClient`. `check/turns.go` is wider than its cause.
-- Nor have these changes to the simulator and checker had one: which seeds get beats, the general way, level 4 or large values; the fault of starvation in the lists; `level_test.go`; `workload/messages.go`; the scouts, which give a group up to 2.1 timeouts in all; their hints; and the planted bugs' widening search.
-- `e2e/testdata/format-5.zip` predates shared loans and floors. Write it again. `packaging/baton.pgo` predates the short ways, but [a new one gained nothing](cost-of-links.md#what-did-not-pay).
+- No second reader yet: that `earliestIn` [dates a bundle's writes](bugs/checker-misdated-a-part-in-a-gap.md#a-bundles-writes-are-parts-too) from their sending.
+- [Wider than their causes](bugs/tests-that-were-eased.md#a-third-reading): `check/turns.go`, `check/outages.go`, and the excuses for a recovery and a slow disk. No seed runs a gateway's general way without beats.
+- `e2e/testdata/format-5.zip` predates shared loans and floors, and `packaging/baton.pgo` predates the short ways. Write both again.
 
 ## Speed
 

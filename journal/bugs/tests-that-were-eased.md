@@ -40,3 +40,38 @@ Two stay, and were read again by someone who had not written them.
 Of the rows under [What no server can prevent](../../docs/limits.md#what-no-server-can-prevent), most are such. These five parts are choices, which a server could make otherwise at some cost: closing a client that passes a limit on unfinished requests, where it could skip the request; an element lost because the next gateway is of another release; the count that a script's `PUBLISH` gets; trimming unread changes unless `hold-history` is set; and limited users who use up each other's time. The row on pops also left out the connections that a supervisor cannot keep, which are now a known issue.
 
 The first two are mended: [the request is skipped](shed-client-sent-its-writes-again.md), and [the trails have a fixed layout](../gateway-crashes.md#trails-across-releases). The last three are now [chosen limits](../../docs/limits.md#chosen-limits). None hides a loss. A script's count is too low, but never promises a hearer who is not there. A trim loses no key, comes after a warning, and is told to its consumer, and `hold-history` makes the other choice. A crowded user gets errors that say what happened.
+
+## A third reading
+
+By a model that had written none of these changes.
+
+| Eased | Verdict | Now |
+|---|---|---|
+| 30e6d4c2, preemptions in a calm | An overloaded cluster may refuse, so the old calm was wrong. But the change also spared the last drain, seeds with no calm, and worlds with few preemptions, none of which it had shown to be wrong. | Those have their timing back. An overloaded world gets its three faults under every rule but the calm's, and then a calm as well. |
+| bcd2f3f4, one more sale past two old disks | **The old test was right.** The manual said that lost writes are set aside, and piles had made that less true. The extra sale had also loosened `TestAForcedRecoveryFromOldDisksEndsTheFloor`. | A known issue, whose case is the old test. The other tests have their three sales back. |
+| bcd2f3f4, a second's wait before a restart | Its 60 ms was more than P6 promises, but the early restart had gone with it. | That runs too: it may take 60 ms off a life, as before, and add the promised 250. |
+| 42d0d47d, open loans | The upper bounds, which guard memory, stay. The lower one was eased for a real, harmless fault. | A known issue, with the old bound as its case. That all 20 were once refused is still not traced. |
+| a17022a2, three seeds of caches in place of six | None had failed. It only saved time. | Six. |
+| d4860c02, a slower sync | Right. But the test's first half asked a read to take 5 ms, which a preempted one did without waiting. | A read must take 40 ms of an 80 ms sync, and the bystander's less. |
+
+| Kept | Is it as strict? |
+|---|---|
+| The hints | Yes. An order that they suggest is replayed against the record's own model, times and gaps, and they write to nothing that it reads. No test needs that replay, though: `TestAHintIsNoEvidence` passes without it, as the hinted model refuses its wrong reads too. |
+| 68f338ef and 08f576eb, a tenth more | **No: the promise was widened,** with a fix that needs it. The rule gives that tenth to every transaction across slots that writes or watches, even if it did not wait. A scripted test holds the narrower case. One that watches is indeed sent as a write. A calm still allows no `UNKNOWN`. |
+| 95be7cf8, a hold from the recovery | The old rule was wrong, by [the manual](../../docs/pubsub.md). The new one is narrower for moves, and wider in that any partition's recovery counts. It excuses only an `UNKNOWN` outside a calm, whose effect is still judged. |
+| 00a2824f, recoveries and watched keys | Both are in the manual. A fault and a rival are still needed, and P7 judges the refusal. |
+| b1e2c696, a slow disk | The old rule was wrong. Any slow disk counts, however slight and on whatever node. It excuses only lateness, of a pop that may have an element. |
+| 42d0d47d, `ResetOnHeal` | Yes. The scripted crash lacks the fence that a real successor sets, so the double write was the script's. Only `e2e` tests that fence. |
+| 42d0d47d, whole commands and a live seed; bcd2f3f4, a seal and a settled cluster | Yes. Each sets up what its test assumed, and demands the same. |
+| a353647f, 886e1397, c2996136, e1dd82b0, 6ec00496, c6d17ba8, ccce2de7 | Yes. They add cases, turn a known issue into a demand, or follow a changed feature as tightly. |
+| 92a1baef, the gateway's instructions | Raised on purpose, by 1.0% for pipelines and 1.6% for single commands. The nodes' figures stand. |
+| `check/outages.go` | **No, on purpose:** P8 now allows an early refusal. A timeout on any partition since the last calm will do, and so will a connection that had not used this one. It excuses nothing in a calm, and P7 judges the refusal. |
+| `strandedLoan`'s seed | Yes. A gateway knows only its seeds and the actives, which the manual now says. |
+| The plant `write-passes-reads` | Stricter. The invariant is off only in the planted build, so that the checker must catch it. |
+| Two `rare` plants | For the product, yes, since a test must catch each. That the simulator does is shown only with `--long`. |
+| The optional first end of a stream | Yes. All that follows is exact, and has an end with its reason. |
+| Which seeds get what; starvation | They add cases, but thin the others. The remainders are tied: a gateway's general way always has beats, and large values never meet stopped clocks or a node's general way. |
+| `level_test.go` and `workload/messages.go` | Stricter, but for the last messages, which now go to a live node. A removed one owes no answer. |
+| The scouts' 2.1 timeouts | Yes. That is the checker's own time, and no verdict is still a failure. |
+| The widening search | Yes: the same seeds and symptom. |
+| Late lost ids, bare commands among rivals, and earlier parents of branches | The old checks were wrong: P8 names the first, and a bare command at level 5 is a transaction. The first excuses only that one error, after a recorded loss. The second also spares a cluster that only may have been upgraded. The third adds true facts. |

@@ -27,7 +27,12 @@ type loanWorld struct {
 }
 
 func newLoanWorld(t *testing.T) *loanWorld {
-	w := &loanWorld{world: newWorld(t, gateway.Config{Timeout: 10 * time.Second})}
+	t.Parallel()
+	return newSerialLoanWorld(t)
+}
+
+func newSerialLoanWorld(t *testing.T) *loanWorld {
+	w := &loanWorld{world: newSerialWorld(t, gateway.Config{Timeout: 10 * time.Second})}
 	w.far = w.keyApartFrom("a")
 	w.home, w.lender, w.c = w.active("a"), w.active(w.far), w.dial()
 	for range 10 { // which makes "a" the hottest

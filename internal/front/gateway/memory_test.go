@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/node"
+	"example.com/baton/internal/testing/known"
 )
 
 const (
@@ -84,48 +85,80 @@ func TestSmallGainsAddUpFarPastTheLimit(t *testing.T) {
 	}
 }
 
+// burst is more transactions than their lender has room for, whose loans are all made before any is returned.
+type burst struct {
+	*loanWorld
+	request    string
+	full, done int   // the lender's number, and how many have been written
+	before     int64 // the bytes of its keys
+}
+
+const burstClients, burstValueBytes, burstFits = 20, 60 << 10, 4
+
+var (
+	burstValue = strings.Repeat("x", burstValueBytes)
+	burstTried = "MULTI;DEL a;SET KEY " + burstValue + ";EXEC"
+)
+
+func newBurst(w *loanWorld, request string) *burst {
+	b := &burst{loanWorld: w, request: request, full: slices.Index(w.machines, w.lender)}
+	w.c.says("SET a "+burstValue, "+OK")
+	w.pass(time.Second)
+	w.leaveRoom(b.full, burstFits*burstValueBytes)
+	b.before = w.keyBytes(b.full)
+	w.lend()
+	var conns []*conn
+	for i := range burstClients {
+		conns = append(conns, b.send(i))
+	}
+	for _, c := range conns {
+		b.count(c)
+	}
+	return b
+}
+
+func (b *burst) send(i int) *conn {
+	return b.dial().send(strings.Split(strings.Replace(b.request, "KEY", b.beside(fmt.Sprint(i)), 1), ";")...)
+}
+
+func (b *burst) count(c *conn) {
+	for range strings.Count(b.request, ";") {
+		c.next()
+	}
+	if reply := c.next().String(); reply[0] != '-' {
+		b.done++
+	} else if !strings.HasPrefix(reply, "-OOM") {
+		b.t.Errorf("got %s", reply)
+	}
+}
+
+// journal/bugs/tests-that-held-under-one-seed.md. It depends on timing, so several networks are tried.
+func TestKnownIssueABurstOfLoansIsRefusedThoughThereIsRoom(t *testing.T) {
+	t.Parallel()
+	done := burstFits
+	for jitter := ms; jitter < 5*ms && done >= burstFits-1; jitter += ms / 8 {
+		w := newSerialLoanWorld(t)
+		w.Jitter = jitter
+		done = newBurst(w, burstTried).done
+	}
+	known.Issue(t, done < burstFits-1, "%d values were written where %d fit", done, burstFits)
+}
+
 func TestOpenLoansDoNotCountOnTheSameRoom(t *testing.T) {
 	t.Parallel()
-	const clients, valueBytes, fit = 20, 60 << 10, 4
-	value := strings.Repeat("x", valueBytes)
-	for name, request := range map[string]string{"by value": "COPY a KEY", "tried": "MULTI;DEL a;SET KEY " + value + ";EXEC"} {
+	const valueBytes, fit = burstValueBytes, burstFits
+	for name, request := range map[string]string{"by value": "COPY a KEY", "tried": burstTried} {
 		t.Run(name, func(t *testing.T) {
-			w := newLoanWorld(t)
-			full := slices.Index(w.machines, w.lender)
-			w.c.says("SET a "+value, "+OK")
-			w.pass(time.Second)
-			w.leaveRoom(full, fit*valueBytes)
-			before := w.keyBytes(full)
-			w.lend() // so every loan is made before any is returned
-			send := func(i int) *conn {
-				return w.dial().send(strings.Split(strings.Replace(request, "KEY", w.beside(fmt.Sprint(i)), 1), ";")...)
-			}
-			done := 0
-			count := func(c *conn) {
-				for range strings.Count(request, ";") {
-					c.next()
-				}
-				if reply := c.next().String(); reply[0] != '-' {
-					done++
-				} else if !strings.HasPrefix(reply, "-OOM") {
-					t.Errorf("got %s", reply)
-				}
-			}
-			var conns []*conn
-			for i := range clients {
-				conns = append(conns, send(i))
-			}
-			for _, c := range conns {
-				count(c)
-			}
-			if done == 0 {
+			w := newBurst(newLoanWorld(t), request)
+			if w.done == 0 {
 				t.Error("all were refused")
 			}
 			// One that is under way also takes room as its home's debt, so the burst may have left some.
-			for i := 0; i < fit && done < fit-1; i++ {
+			for i := 0; i < fit && w.done < fit-1; i++ {
 				w.pass(time.Second)
-				count(send(clients + i))
+				w.count(w.send(burstClients + i))
 			}
+			done, full, before := w.done, w.full, w.before
 			if w.pass(time.Second); done < fit-1 || done > fit+1 || w.keyBytes(full)-before > (fit+2)*valueBytes {
 				t.Errorf("%d values were written where %d fit, in %d bytes", done, fit, w.keyBytes(full)-before)
 			}

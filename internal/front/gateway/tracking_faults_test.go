@@ -14,7 +14,7 @@ import (
 	"example.com/baton/internal/front/gateway/moving"
 )
 
-var cacheSeeds = flag.Int("cache-seeds", 3, "how many runs to make of the tests of caches under faults")
+var cacheSeeds = flag.Int("cache-seeds", 6, "how many runs to make of the tests of caches under faults")
 
 // There are about as many writes in a burst as keys, since a later write would make up for a lost invalidation.
 const cachedKeys, burstSteps = 150, 300

@@ -20,6 +20,7 @@ import (
 const (
 	spareServers    = 2
 	tinySocketBytes = 2 << 10
+	fewPreemptions  = 0.01
 	// settleTime is how long a healed cluster may take. A node that kept failing is shunned for 30 s.
 	settleTime = 60 * time.Second
 )
@@ -194,7 +195,7 @@ func (c *cluster) finishLoad() error {
 func (c *cluster) build() {
 	w := c.world
 	w.Jitter = pick(c.run, w.Jitter, w.Jitter, 2*time.Millisecond)
-	w.Preempt, w.MaxPreempt = pick(c.run, 0.01, 0.05, 0.2), pick(c.run, time.Millisecond, time.Millisecond, 8*time.Millisecond)
+	w.Preempt, w.MaxPreempt = pick(c.run, fewPreemptions, 0.05, 0.2), pick(c.run, time.Millisecond, time.Millisecond, 8*time.Millisecond)
 	w.SocketBytes = pick(c.run, w.SocketBytes, w.SocketBytes, tinySocketBytes)
 	for i := range c.shape.Nodes + spareServers {
 		name := fmt.Sprint("n", i+1)

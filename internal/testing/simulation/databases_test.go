@@ -17,7 +17,7 @@ func TestAReadWaitsForAWriteThatBeganInAnotherSlot(t *testing.T) {
 		for _, k := range []*caller{writer, reader, bystander} {
 			k.send("SELECT 1", "DEL a b").expect("+OK", ":0")
 		}
-		c.others(active)[0].Disk().SyncLatency = 20 * ms
+		c.others(active)[0].Disk().SyncLatency = 80 * ms // far more than a read is preempted, and too little to drop the replica
 		defer func() { c.others(active)[0].Disk().SyncLatency = 500 * time.Microsecond }()
 		run := func(write ...string) {
 			journal := active.node.Keeper().Journal
@@ -29,16 +29,17 @@ func TestAReadWaitsForAWriteThatBeganInAnotherSlot(t *testing.T) {
 		for _, write := range [][]string{{"MSET a 1 b 1"}, {"MULTI", "SET a 1", "SET b 1", "EXEC"}, {`EVAL "return redis.call('SET', 'b', 1)" 1 a`}} {
 			run(write...)
 			began := c.world.Now()
-			if reader.send("GET b").expect(`$"1"`); c.world.Now()-began < 5*ms {
+			if reader.send("GET b").expect(`$"1"`); c.world.Now()-began < 40*ms {
 				c.violate("a read did not wait for %q", write)
 			}
 			for range write {
 				writer.next()
 			}
 		}
-		c.others(active)[0].Disk().SyncLatency = 200 * ms // which no preemptions of the read outlast
+		c.others(active)[0].Disk().SyncLatency = 200 * ms
 		run("SET a 2")
-		if bystander.send("GET b").expect(`$"1"`); len(writer.replies) > 0 {
+		began := c.world.Now()
+		if bystander.send("GET b").expect(`$"1"`); len(writer.replies) > 0 || c.world.Now()-began >= 40*ms {
 			c.violate("a read waited for a write of one other key")
 		}
 		writer.send("FLUSHDB").expect("+OK", "+OK")

@@ -15,22 +15,25 @@ var pairAmongFive = admin.Init{Nodes: 5, Partitions: 1, Copies: 2, MinCopies: 2}
 // playDisaster runs a plot in which the operator may lose data, and lets the cluster settle afterwards.
 func playDisaster(t *testing.T, layout admin.Init, plot func(*cluster)) {
 	underSeeds(t, "disaster", 3, func(t *testing.T, r *run) {
-		err := runCluster(r, shape{Init: layout, node: newShape(r).node, zones: 1}, func(c *cluster) error {
-			c.held = true
-			c.expect(c.settle())
-			c.beginRescue()
-			c.treasure = nil
-			plot(c)
-			c.record.Loss("recover")
-			for _, s := range c.inService() {
-				s.comeBack()
-			}
-			c.heal()
-			return c.settle()
-		})
-		if err != nil {
+		if err := runDisaster(r, layout, plot); err != nil {
 			t.Error(err)
 		}
+	})
+}
+
+func runDisaster(r *run, layout admin.Init, plot func(*cluster)) error {
+	return runCluster(r, shape{Init: layout, node: newShape(r).node, zones: 1}, func(c *cluster) error {
+		c.held = true
+		c.expect(c.settle())
+		c.beginRescue()
+		c.treasure = nil
+		plot(c)
+		c.record.Loss("recover")
+		for _, s := range c.inService() {
+			s.comeBack()
+		}
+		c.heal()
+		return c.settle()
 	})
 }
 

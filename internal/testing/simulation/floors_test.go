@@ -24,15 +24,16 @@ func (c *cluster) stopFirstSet(images map[*server]simhost.Image) (third *server)
 	return set[slices.IndexFunc(set, func(s *server) bool { return !slices.Contains(old, s) })]
 }
 
-// sellPastImages copies the disks of partition 0's set after the first of four sales. Two must follow the second
-// for every disk to know that it is saved.
-func (c *cluster) sellPastImages() map[*server]simhost.Image {
+// sellPastImages copies the disks of partition 0's set after a sale. The seat then goes to any others, to bob and to cat.
+func (c *cluster) sellPastImages(others ...string) map[*server]simhost.Image {
 	shopper := c.call(c.active()).send("SET seat ann").expect("+OK")
 	images := map[*server]simhost.Image{}
 	for _, s := range c.membersOfFirst() {
 		images[s] = s.Disk().Clone()
 	}
-	shopper.send("SET seat bea").expect("+OK").send("SET seat bob").expect("+OK").send("SET seat cat").expect("+OK")
+	for _, buyer := range append(others, "bob", "cat") {
+		shopper.send("SET seat " + buyer).expect("+OK")
+	}
 	return images
 }
 

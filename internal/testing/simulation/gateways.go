@@ -195,10 +195,6 @@ func refill(c *cluster, s *server) {
 
 // keepCalm strikes a healthy cluster with one fault at a time, and tells the checker that no client of a gateway may notice.
 func (c *cluster) keepCalm() error {
-	// Tiny sockets and long preemptions together leave links too slow for large values, which is an overload and no health.
-	if c.shape.bulky && c.world.SocketBytes == tinySocketBytes {
-		c.world.MaxPreempt = min(c.world.MaxPreempt, time.Millisecond)
-	}
 	if c.shape.gateway.Timeout < gateway.DefaultTimeout || c.dataLost {
 		return nil
 	}
@@ -206,7 +202,28 @@ func (c *cluster) keepCalm() error {
 		return err
 	}
 	c.world.BacksOff = true
+	if c.isOverloaded() { // so calls may be refused, but every other rule holds. The calm follows, with shorter preemptions.
+		c.counts["overloads before a calm"]++
+		if err := c.strikeThrice(); err != nil {
+			return err
+		}
+		defer func(longest time.Duration) { c.world.MaxPreempt = longest }(c.world.MaxPreempt)
+		c.world.MaxPreempt = time.Millisecond
+		if err := c.pass(3 * time.Second); err != nil { // for the queues to empty
+			return err
+		}
+	}
 	defer c.record.Calm()()
+	return c.strikeThrice()
+}
+
+// isOverloaded reports that tiny sockets and many long preemptions leave the links too slow for large values, with no fault.
+func (c *cluster) isOverloaded() bool {
+	w := c.world
+	return c.shape.bulky && w.SocketBytes == tinySocketBytes && w.MaxPreempt > time.Millisecond && w.Preempt > fewPreemptions
+}
+
+func (c *cluster) strikeThrice() error {
 	for range 3 {
 		spare := slices.DeleteFunc(c.inService(), func(s *server) bool { return c.latest.NodeNamed(s.Name()).Drained })
 		choice := pick(c.run, interruptions, interruptions, interruptions, restarts, restarts, cuts)

@@ -29,6 +29,9 @@ func TestARestartOfAllNodesKeepsLifetimesThoughTheClocksWereSetBeforeIt(t *testi
 						c.violate("the restart took %v off a key's life", lost)
 					}
 				}
+				if lost := c.lifeLostIn(func() { c.restartWithClocks(0) }); lost > 60*ms || lost < -250*ms {
+					c.violate("a restart soon after the write took %v off a key's life", lost)
+				}
 				return c.settle()
 			})
 			if err != nil {
