@@ -58,7 +58,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [bare-commands](bare-commands.md): How `MSET`, `DEL` and `MGET` across slots became atomic in pipelines too, and what that costs
 - [shared-loans](shared-loans.md): How one home's transactions share a hot key that is lent, and so their syncs
 - [rivals-and-faults](rivals-and-faults.md): Why contended transactions were refused around faults, and the one refusal that the checker excuses
-- [promises-under-faults](promises-under-faults.md): An independent check of the promises after the short ways, and what it left out
+- [promises-under-faults](promises-under-faults.md): Independent checks of the promises on real processes, and what they left out
 - [transactions-at-the-gateway](transactions-at-the-gateway.md): Lanes, order and the choice of a home for transactions across partitions
 - [credit](credit.md): How any number of gateways share a node in a surge
 - [many-links](many-links.md): Large writes, crossings and starved nodes in a surge through many gateways

@@ -18,7 +18,7 @@ Delete each line when it is done.
 
 ## Checks that are owed
 
-- 10,000 new seeds; a [check of all promises](promises-under-faults.md) at a high rate, with gateway faults, on the short ways, early reads and beats. Its long pipelines of contended transactions passed 40 s on starved cores, which needs one quiet run.
+- 10,000 new seeds; a [check of all promises](promises-under-faults.md) on a quiet machine, after the changes that followed 75b4340a. Long pipelines of contended transactions once passed 40 s on starved cores.
 - A new tester for the pulse, the piles, the direct clients' short way, the script cache, and the removal of level 3. TLS on the gateway's short way has no test.
 - No second reader yet: that `earliestIn` [dates a bundle's writes](bugs/checker-misdated-a-part-in-a-gap.md#a-bundles-writes-are-parts-too) from their sending.
 - [Wider than their causes](bugs/tests-that-were-eased.md#a-third-reading): `check/turns.go`, `check/outages.go`, and the excuses for a recovery and a slow disk. No seed runs a gateway's general way without beats.
@@ -53,6 +53,6 @@ Delete each line when it is done.
 
 Not begun: eviction, the audit trail, a slow log that names the slow replica, and the cut of the manual. The dashboard's queries are tested, but it has not been opened in Grafana.
 
-[Client-side caching](client-caching.md) has had no tester, no run beside an on-sale, and none over TLS. `INFO` lacks its fields, and `PUBSUB NUMPAT` counts its prefixes. If a gateway goes back to v0.4.1 after the upgrade's finish, which is not supported, a slow connection from two handovers earlier can reach it with a stale cache.
+[Client-side caching](client-caching.md) has had no run beside an on-sale. It [has had a tester](promises-under-faults.md), but not for `REDIRECT`. `INFO` lacks its fields, and `PUBSUB NUMPAT` counts its prefixes. If a gateway goes back to v0.4.1 after the upgrade's finish, which is not supported, a slow connection from two handovers earlier can reach it with a stale cache.
 
 [The standby](standby.md#what-is-left) has no `switchover`, no `rejoin`, and no short rollbacks for names. It has had no tester, and no run in the simulator or between real regions. On starved cores its mark was 5 to 10 s old at p99, against a target of 1 s, and its cost to the primary is unmeasured.

@@ -95,6 +95,42 @@ func TestATrailOfASlowReaderIsBoundedAndLosesNothing(t *testing.T) {
 	}
 }
 
+// Neither begins a command, at which a full trail would be broken.
+func TestATrailDoesNotGrowWithoutLimitByWhatIsPushedOrSkipped(t *testing.T) {
+	const pieces, pieceBytes = 700, 50 << 10
+	piece := strings.Repeat("k", pieceBytes)
+	for name, flood := range map[string]func(*conn){
+		"invalidations": func(c *conn) {
+			writer := c.w.dial().says("SET a "+strings.Repeat("v", 1<<20), "+OK")
+			c.tracks("BCAST").says("WATCH a", "+OK")
+			for range 31 { // which nearly fills it, and sooner
+				c.send("GET a").next()
+			}
+			for range 30 {
+				writer.says("SET "+piece+" 1", "+OK")
+				c.expect(`>[$"invalidate" *[$"kkk…`)
+			}
+		},
+		"a refused request": func(c *conn) {
+			c.says("PING", "+PONG").raw("*" + strconv.Itoa(2+pieces) + "\r\n$3\r\nDEL\r\n")
+			for range pieces {
+				c.raw("$" + strconv.Itoa(pieceBytes) + "\r\n" + piece + "\r\n")
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			k := newKeeper()
+			w := newWorld(t, gateway.Config{Keeper: k, BufferBytes: 8 << 20})
+			w.ShortIO = 0
+			c := w.dial().says("RPUSH q job", ":1", "LPOP q", `$"job"`)
+			flood(c)
+			if w.pass(50 * ms); k.Remains(0, k.read, k.written) != nil {
+				t.Error("the trail holds all of it")
+			}
+		})
+	}
+}
+
 func TestAPopHasATrailWhateverItsConnectionsState(t *testing.T) {
 	long := strings.Repeat("n", 1000)
 	for name, pairs := range map[string][]string{

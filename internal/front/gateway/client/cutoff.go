@@ -73,6 +73,7 @@ func (c *client) skipUnfinished() (ended bool) {
 	if c.Socket.Take(n); ended {
 		c.countSkipped()
 	}
+	c.breakFullTrail()
 	return ended
 }
 

@@ -443,6 +443,7 @@ func (t *tracker) give() {
 	if pushes := c.out.Buf[start:]; len(pushes) > 0 {
 		if c.batchEnded = true; c.trailing.trail.Whole() {
 			c.trailing.trail.Pushed(start-c.out.Sent, pushes)
+			c.breakFullTrail() // they cannot wait for room as messages do, since the cache would be stale meanwhile
 		}
 	}
 }

@@ -87,17 +87,20 @@ func (c *client) trailIsFull() bool {
 	return c.trailing.trail.Full(c.Socket.Buffered()) && !c.repeats()
 }
 
+// breakFullTrail is for what adds to a trail and begins no command. It leaves one that an element may depend on.
+func (c *client) breakFullTrail() {
+	if c.trailIsFull() && !c.guardsElements() && c.pop == nil {
+		c.trailing.trail.Break()
+	}
+}
+
 // pushesAwaitTrail reports whether a subscriber's messages are to stay in its mailbox, until it has had its elements.
 func (c *client) pushesAwaitTrail() bool {
-	if !c.trailIsFull() {
+	if c.breakFullTrail(); !c.trailIsFull() {
 		return false
 	}
-	if c.guardsElements() || c.pop != nil {
-		c.task.RunBy(c.worker.Now.Add(sparedPoll))
-		return true
-	}
-	c.trailing.trail.Break()
-	return false
+	c.task.RunBy(c.worker.Now.Add(sparedPoll))
+	return true
 }
 
 // guardsElements reports whether to break the trail could lose an element.
