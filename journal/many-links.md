@@ -51,6 +51,23 @@ Most of these apply only from eight links on, and at format level 5. At level 4 
 
 **Cost.** A closed loop of `MSET`s through 64 gateways got 591, 1,607 and 638 a second before, and 460, 803 and 1,058 after, in turn. Two shorter turns favoured the old build. A loss is not ruled out.
 
+## A stall as a surge begins
+
+In those real runs a node read its links and answered pings, but saved late. So every partition passed the stuck window at once. Among many links heavy requests now pass one at a time, and none passes while its link is down.
+That alone left 18 and 2 real writes in doubt, against 2 and 109, in turn, which shows nothing. In the run with 18 no link was closed, and the two that we traced were each their link's only request.
+
+To simulate it we stalled all disks for 0.7 s, and found a greater cause. The node then reports over a second as its time to save, and every link made room for that.
+
+| Writes in doubt, in this order | 33 KB, 32 gateways | 33 KB, 64 | 24 KB, 32 | 24 KB, 64 |
+|---|--:|--:|--:|--:|
+| With one pass at a time | over 240 | over 240 | 265 | 453 |
+| Bound that time by the link's quickest answer (dropped: a link's first answer may have met the stall) | 2 | 41 | 2 | 161 |
+| Trust only a time that has lasted (dropped: with syncs of 100 ms it refused 1,270 commands at 60% load) | 0 | 5 | 0 | 37 |
+| **Trust a short time at once, and one over a quarter of the timeout when it has lasted** | 0 | **2** | 0 | **47** |
+
+Through 24 gateways it had been 431 and 214, and is now none (`TestAStallOfAllDisksAtTheStartOfASurgeLeavesNoWriteInDoubt`). Three of those needed one more rule: the last client of a crowd found nobody in line, and so started with 109 ms left.
+With a stall of 1 s, 32 gateways still leave 1, and 64 leave 37 and 59. One request on each of 64 links is there a queue of 0.5 to 0.7 s, and light ones still get one for each partition. Only a node that grants turns could go lower.
+
 ## Starved cores
 
 Forty busy loops joined the nodes' core as a surge through 64 gateways began, and 150 the gateways' three. That left 105 and 193 writes in doubt. We logged each one's queue and link.

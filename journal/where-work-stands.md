@@ -36,7 +36,7 @@ Delete each line when it is done.
 
 ## Surges and large clusters
 
-- [A surge through many links](many-links.md) still leaves writes in doubt on nodes that get about a twentieth of a core, and hundreds of large ones through 64 gateways on one crowded core. At level 4 the floors of heavy requests and crossings add up over gateways. Whether dividing them slows crossings needs a quiet run. Deferral is not begun.
+- [A surge through many links](many-links.md) still leaves writes in doubt on nodes that get about a twentieth of a core, and dozens of large ones through 64 gateways if the disks stall as it begins. At level 4 the floors of heavy requests and crossings add up over gateways. Whether dividing them slows crossings needs a quiet run. Deferral is not begun.
 - [The surge](../docs/performance.md#a-surge) misses its p99 through one gateway, and at times on sixty nodes. Its faults, and the rate with no overload, have had no quiet run.
 - [A bare write in doubt](many-links.md#a-bare-write-in-doubt) holds up its connection's healthy partitions.
 - [The pulse](pulse.md) has not run on more than 36 real nodes, nor across machines. That a node gives up its roles for a spent quota has been tested only in the simulator. One with 3% of a core left 23 writes in doubt.

@@ -377,3 +377,29 @@ func TestGatewaysThatRefuseKeepTheirShare(t *testing.T) {
 		t.Errorf("a quarter of the gateways were served %.2f of the capacity", share)
 	}
 }
+
+// The nodes read their links meanwhile, and then report a long time to save.
+func TestAStallOfAllDisksAtTheStartOfASurgeLeavesNoWriteInDoubt(t *testing.T) {
+	t.Parallel()
+	for _, bytes := range []int{24_000, 33_000} {
+		t.Run(fmt.Sprint(bytes), func(t *testing.T) {
+			r := newRush(t, 24, format.Latest)
+			r.start(r.large(bytes, 1), 1, phase{0.5, time.Second}, phase{4, 2 * time.Second})
+			r.at(time.Second, func() {
+				for _, m := range r.machines {
+					m.Disk().Stall(700 * ms)
+				}
+			})
+			r.finish()
+		})
+	}
+}
+
+func TestManyGatewaysMakeRoomForDisksThatStaySlow(t *testing.T) {
+	r := newRush(t, 16, format.Latest)
+	slowWays["slow disks"].slow(r)
+	r.start(rushIncrement, 4, phase{0.6, 3 * time.Second})
+	if refused := r.finish(); refused > 0 {
+		t.Errorf("%d commands were refused", refused)
+	}
+}

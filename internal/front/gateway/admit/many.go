@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"slices"
 	"time"
 
 	"example.com/baton/internal/platform/host"
@@ -22,6 +23,12 @@ func (t *Turns) MakeACrowd(waiting int) bool {
 	return waiting >= t.Crowd() || waiting*links >= Crowd && t.AmongMany()
 }
 
+// hasHadCrowd reports whether the client whose turn it is has stood in one. The last in line has waited longest.
+func (t *Turns) hasHadCrowd() bool {
+	at := t.Overload.linedUpAt
+	return t.MakeACrowd(t.Waiting+1) || at != 0 && t.Now.Sub(at) < t.Config.Timeout
+}
+
 // Lag is how long a link's requests take to be read, if it is among many. Its few answers then show an overload too late,
 // and it would be taken for an outage. But a node answers a report as it reads it.
 func (t *Turns) Lag(c *Credit) time.Duration {
@@ -34,6 +41,42 @@ func (t *Turns) Lag(c *Credit) time.Duration {
 		return 0
 	}
 	return c.lag
+}
+
+// saveTimes has the longest time to save that nodes have reported in each of the last few spans of half a timeout.
+type saveTimes struct {
+	since host.Instant
+	spans [3]time.Duration
+}
+
+func (s *saveTimes) note(saving time.Duration, t *Turns) {
+	if t.Now.Sub(s.since) >= t.Config.Timeout/2 {
+		copy(s.spans[1:], s.spans[:])
+		s.since, s.spans[0] = t.Now, 0
+	}
+	s.spans[0] = max(s.spans[0], saving)
+}
+
+// trusted returns as much of a long time to save as has lasted. One stall raises it too, and if many links made room
+// for that they would overfill the node.
+func (t *Turns) trusted(saving time.Duration) time.Duration {
+	if !t.AmongMany() || saving < t.Config.Timeout/4 {
+		return saving
+	}
+	return min(saving, slices.Min(t.Sharing.saves.spans[1:]))
+}
+
+// TakePass reports whether a request may pass a window that is stuck. Among many links that may be an overload's start, so
+// heavy ones pass only one at a time, until a timeout has shown that it is not.
+func (t *Turns) TakePass(win *Window) bool {
+	if win.Credit != nil || !t.AmongMany() || t.Now.Sub(win.MovedAt) >= t.Config.Timeout {
+		return true
+	}
+	if win.passedAt > win.MovedAt && t.Now.Sub(win.passedAt) < t.StuckAfter(win) {
+		return false
+	}
+	win.passedAt = t.Now
+	return true
 }
 
 // ForgetReport is called when the last report may never be answered.

@@ -40,6 +40,7 @@ type overload struct {
 	// unqueued is how long a request takes at best, on the link that a client last had to wait for.
 	unqueued     time.Duration
 	refusesUntil host.Instant
+	linedUpAt    host.Instant // when those in line last made a crowd, among many links
 
 	excusedAt, ExcusedUntil host.Instant
 	// backlog is the input of the clients that have been behind since then, and pace how much of it starts in a timeout.

@@ -27,6 +27,7 @@ type sharing struct {
 	// These are the greatest in the answers since then, and in those before.
 	since           host.Instant
 	current, former once.Room
+	saves           saveTimes
 	unsized         []*Window // that clients have waited for while nothing was known
 }
 
@@ -41,11 +42,12 @@ func (t *Turns) WantsReports() bool {
 func (t *Turns) hearOfSharers(room once.Room) {
 	s := &t.Sharing
 	if _, known := t.links(); !known {
-		s.firstAt, s.current = t.Now, once.Room{}
+		s.firstAt, s.current, s.saves = t.Now, once.Room{}, saveTimes{t.Now, [...]time.Duration{room.Saving, room.Saving, room.Saving}}
 	}
 	if t.Now.Sub(s.since) >= 2*reportTime {
 		s.since, s.former, s.current = t.Now, s.current, once.Room{}
 	}
+	s.saves.note(room.Saving, t)
 	s.heardAt, s.current.Links, s.current.Saving = t.Now, max(s.current.Links, room.Links), max(s.current.Saving, room.Saving)
 	for _, win := range s.unsized {
 		t.release(win, 0)
@@ -102,7 +104,7 @@ func (p *pace) span(t *Turns) time.Duration {
 // sharedSize returns a window's part of a least size, and what it gets answered in some periods and the time for saves.
 func (t *Turns) sharedSize(win *Window, least, periods int) int {
 	s, span := &t.Sharing, win.pace.span(t)
-	target := time.Duration(periods)*t.Period() + min(savesInTrip*max(s.current.Saving, s.former.Saving), t.Config.Timeout/3)
+	target := time.Duration(periods)*t.Period() + min(savesInTrip*t.trusted(max(s.current.Saving, s.former.Saving)), t.Config.Timeout/3)
 	grown := float64(win.pace.done.Add(0, t.Now, span)) * float64(target) / float64(span)
 	return min(max(least/t.sharers(), 1)+int(grown), mostHeavy)
 }

@@ -86,11 +86,12 @@ type Window struct {
 	Credit   *Credit      // of its link, if it is a queue's or a gate
 	OfHome   bool         // it is a home's, for its crossings
 	// OfAll says that it is an account's, for the crossings of all homes (queue/pacing.go).
-	OfAll  bool
-	OfMail bool       // its requests count until their messages are posted
-	Stage  *mailStage // nil unless they are also heavy
-	opened bool       // it is among its worker's
-	pace   pace       // unless it has a credit
+	OfAll    bool
+	OfMail   bool         // its requests count until their messages are posted
+	Stage    *mailStage   // nil unless they are also heavy
+	opened   bool         // it is among its worker's
+	passedAt host.Instant // see TakePass
+	pace     pace         // unless it has a credit
 }
 
 // HasRoomIn leaves out whether others are waiting, which IsFull asks too.

@@ -137,7 +137,8 @@ func (c *client) awaitWindow(q *queue.Queue, win *admit.Window, st *step, weight
 	}
 	refuses := w.turns.Refuses()
 	switch {
-	case !moving && q.Head == nil && !q.Link.Lags() && !win.OfCrossings() && (!refuses || win != &q.Link.Credit.Gate): // it is other partitions that are stuck
+	case !moving && q.Head == nil && !q.Link.Lags() && !win.OfCrossings() && (!refuses || win != &q.Link.Credit.Gate) && w.turns.TakePass(win):
+		// It is other partitions that are stuck.
 		return starts
 	case w.Now >= until:
 		return end

@@ -18,7 +18,7 @@ func (l *Link) reportLoad() {
 // Lags reports that the node is slow to read the link, so that more requests would only wait behind the others.
 func (l *Link) Lags() bool {
 	t := l.Nodes.board.Turns
-	return t.Lag(&l.Credit) >= t.Period() || l.Pinged && t.AmongMany()
+	return t.Lag(&l.Credit) >= t.Period() || (l.Pinged || !l.Up) && t.AmongMany()
 }
 
 func (l *Link) hearRoom(text []byte) error {
