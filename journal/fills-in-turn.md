@@ -46,7 +46,21 @@ We logged each node's level, its mean write and each class's bytes, three times 
 | Outage when two are lost, s | 1.4, 1.2, 2.2 | 1.4, 0.8, 0.8 |
 | Over the disk's limit | 3.5, 2.0, 2.4 | 2.8, 1.3, 1.3 |
 
-The slow writes were not traced, and the host held the cores back in that third run. But [an earlier trial](large-data.md#what-is-measured) of twice the threads had such writes too, so only an outage keeps them.
+The slow writes were not traced, and the host held the cores back in that third run. But [an earlier trial](large-data.md#what-is-measured) of twice the threads had such writes too, so only an outage keeps them. That is what shipped, and it took turns with the old pace again, on a quiet host:
+
+| Three runs each | Before (75b4340a) | Now (94bb4ce0) |
+|---|--:|--:|
+| Rebuild, s | 1.9, 10.2, 4.4 | 2.0, 1.8, 3.9 |
+| Over the disk's limit | 3.8, 11, 4.4 | 2.2, 2.3, 4.3 |
+| Half of the partitions whole after, s | 1.5, 7.2, 2.9 | 1.2, 1.2, 1.3 |
+| Write p99, ms | 13, 233, 57 | 11, 10, 75 |
+| Adding a node, s | 12.6, 4.4, 7.1 | 7.9, 5.3, 4.9 |
+| Over the disk's limit | 18, 3.7, 5.1 | 6.6, 4.4, 3.5 |
+| Write p99, ms | 131, 11, 65 | 82, 123, 10 |
+| Outage when two are lost, s | 1.3, 1.3, 2.2 | 1.9, 0.8, 0.6 |
+| Over the disk's limit | 4.3, 2.6, 3.7 | 3.8, 1.6, 1.0 |
+
+The medians are better, but the ranges overlap, except for half of a rebuild. An added node brings slow writes under the old pace too, so the threads may have been blamed wrongly. A drain, a calm p99 and 4 GB a node were not measured.
 
 On four cores of a crowded machine, with 0.6 GB a node, turns and places alone did not shorten a rebuild: 3.5 and 4.7 s, against 3.0, 3.7 and 7.7. Half of it was done after 1.2 and 1.8 s, against 2.2. With the two changes of pace as well it took 3.4 and 3.5 s, against 7.8 and 6.0 in turn with them. Those two were not measured apart.
 

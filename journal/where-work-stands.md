@@ -41,7 +41,7 @@ Delete each line when it is done.
 - [A bare write in doubt](many-links.md#a-bare-write-in-doubt) holds up its connection's healthy partitions.
 - [The pulse](pulse.md) has not run on more than 36 real nodes, nor across machines. That a node gives up its roles for a spent quota has been tested only in the simulator. One with 3% of a core left 23 writes in doubt.
 - Not begun: voters with no copies, resigning for slow commits, the drills at sixty nodes, and every run on separate machines.
-- [Healing](fills-in-turn.md) still misses 2.5 times the disk's limit, and adding or draining a node is no quicker. Nobody has traced the slow writes that more threads for fills seem to bring.
+- [Healing](fills-in-turn.md) met 2.5 times the disk's limit in two runs of three, at 2 GB a node. Adding a node takes 3.5 to 6.6 times, often with a write p99 of about 100 ms, which is not traced. Drains and separate machines have not been timed since.
 
 ## Ground
 
