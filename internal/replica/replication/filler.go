@@ -226,7 +226,7 @@ func (f *filler) bringLevel(j job) error {
 		return nil
 	}
 	if j.intake.Current() {
-		f.host.Sleep(retryPause)
+		f.pauseForRetry()
 	}
 	return fmt.Errorf("partition %d: %w", q.Partition, err)
 }

@@ -79,3 +79,9 @@ func (f *filler) endInflow() {
 	defer f.mu.Unlock()
 	f.inflows = slices.DeleteFunc(f.inflows, func(in *inflow) bool { return in == &f.inflow })
 }
+
+// pauseForRetry gives up the turn first, or a source that keeps failing would keep it for ever.
+func (f *filler) pauseForRetry() {
+	f.endInflow()
+	f.host.Sleep(retryPause)
+}

@@ -89,6 +89,28 @@ func TestFrozenSourcesHoldUpNoOtherRefill(t *testing.T) {
 	}
 }
 
+func TestASourceThatKeepsFailingHoldsUpNoOtherRefill(t *testing.T) {
+	const failing = 12
+	c := newCrowd(t, failing+1)
+	bad := c.sources[0]
+	bad.Machine.Disk().Latency = 0
+	for p := record.PartitionID(1); p < failing; p++ {
+		c.sources[p].PowerCut()
+		c.sources[p] = bad
+		c.assign(p, []partmap.Member{bad.self})
+		c.writeTo(bad.Copies.Get(p), bad, 50)
+		must(0, bad.Keeper.Snapshot(bad.Copies.Get(p)))
+	}
+	c.change(partmap.Command{Nodes: []*partmap.Node{{ID: bad.self.Node, Boot: bad.self.Boot, Profile: partmap.Profile{PeerAddr: "a0:2"}}}})
+	c.heal(0, failing)
+	c.await("the first failures", func() bool { return c.logs("fill failed") > failing })
+	c.heal(failing, failing+1)
+	began := c.world.Now()
+	if c.await("the refill", func() bool { return c.logs("refilled") == 1 }); c.world.Now()-began > time.Second {
+		t.Errorf("it took %v", c.world.Now()-began)
+	}
+}
+
 func TestARefillThatEndsAnOutageWaitsForNoTurn(t *testing.T) {
 	const partitions = 6
 	c := newCrowd(t, partitions)

@@ -94,7 +94,7 @@ func (f *filler) draftOlder(o *partition.Fetch, got *older) error {
 		return nil
 	}
 	if !f.Keeper.HasRoomForOlder() {
-		f.host.Sleep(retryPause)
+		f.pauseForRetry()
 		return errors.New("the rest of the disk is kept for checkpoints and snapshots")
 	}
 	if err := f.connect(); err != nil {
