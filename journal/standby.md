@@ -59,5 +59,6 @@ So a promotion meets its 3 s, at sizes up to 150 MiB a node. The mark's age met 
 - **Short rollbacks.** Names are rewound to 0. To go back only to the fork, a standby must be sure to know of each of a name's resets.
 - A standby's copies are not vetted, so it sets no orphan aside. If all its voters came back on disks from before a promotion, `baton recover` would treat it as a standby, and keep only the best copy that is up.
 - If the primary's skew changes later, the standby's does not. Lifetimes hold, but times of day are off after a promotion. Status warns once the clocks are a second apart.
+- Seen in a review, and not run: after `--accept-torn` there is no comparison of the clocks, so a standby whose clock is ahead expires keys early. Shipped mail keeps the primary's fence, which is compared with the standby's, so after a forced recovery a message that was on its way at the mark may be dropped or repeated.
 - Nothing has run with TLS, with `--hide-crashes`, or on more than five nodes a region.
 - The copies' part runs through seeded faults, one partition at a time. The shipper, loans and request ids are tested only with real processes. No test follows mail across a promotion.

@@ -55,4 +55,4 @@ Not begun: eviction, the audit trail, a slow log that names the slow replica, an
 
 [Client-side caching](client-caching.md) has had no run beside an on-sale. It [has had a tester](promises-under-faults.md), but not for `REDIRECT`. `INFO` lacks its fields, and `PUBSUB NUMPAT` counts its prefixes. If a gateway goes back to v0.4.1 after the upgrade's finish, which is not supported, a slow connection from two handovers earlier can reach it with a stale cache.
 
-[The standby](standby.md#what-is-left) has no `switchover`, no `rejoin`, and no short rollbacks for names. It has had no tester, and no run in the simulator or between real regions. On starved cores its mark was 5 to 10 s old at p99, against a target of 1 s, and its cost to the primary is unmeasured.
+[The standby](standby.md#what-is-left) has no `switchover`, no `rejoin`, and no short rollbacks for names. It has been reviewed only by reading, and has had no run in the simulator or between real regions. On starved cores its mark was 5 to 10 s old at p99, against a target of 1 s, and its cost to the primary is unmeasured.

@@ -118,3 +118,25 @@ func TestOnlyALaterReignOfItsPairFencesAPrimary(t *testing.T) {
 		t.Fatal("a fenced cluster has changed its mode")
 	}
 }
+
+func TestADatabaseThatBeginsAfterAPromotionHasLostNothing(t *testing.T) {
+	o := newStandby(t)
+	if err := o.operate(o.pairing(admin.OpPromote)); err != nil {
+		t.Fatal(err)
+	}
+	if err := o.operate(admin.Request{Op: admin.OpDatabase, Database: 3}); err != nil {
+		t.Fatal(err)
+	}
+	p := o.m.PartitionOfDatabase(3)
+	if !o.m.Reign.Forks(0) || o.m.Reign.Forks(o.m.Entries[p].Epoch) {
+		t.Fatalf("only its first branch should be lossy, in epoch %d under %+v", o.m.Entries[p].Epoch, o.m.Reign)
+	}
+	if !o.m.BeganAfterLoss(p) || o.m.BeganAfterLoss(0) {
+		t.Error("only the new database should be known to have lost nothing")
+	}
+	forced := *o.m.Entries[p]
+	forced.Cause = partmap.ForcedRecovery
+	if o.m.Apply(&partmap.Command{Base: o.m.Index, Changes: []partmap.Change{{Partition: p, Entry: forced}}}, o.m.Index+1).BeganAfterLoss(p) {
+		t.Error("a forced recovery is overlooked")
+	}
+}

@@ -26,8 +26,7 @@ func (s *Transfers) backupSince(args [][]byte) bool {
 	}
 	// The gate shows that this copy holds every write that was acknowledged before now.
 	m := s.x.Env.Map()
-	nowMs, database := s.x.Request.NowMs-m.SkewMs, m.DatabaseOf(c.ID())
-	nothingLost := database != 0 && !m.Database(database).Restored && m.RestoredEpoch != 0 && m.LossEpoch(c.ID()) == m.RestoredEpoch+1
+	nowMs, nothingLost := s.x.Request.NowMs-m.SkewMs, m.BeganAfterLoss(c.ID())
 	d, g, v := partition.DescribeLog(c, &s.x.Request)
 	if v.Outcome != partition.Go {
 		return s.conn.TurnAway(v, c.ID(), slot)

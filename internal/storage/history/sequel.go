@@ -48,8 +48,8 @@ type Sequel struct {
 	// So does Ledger. It lacks what ended by record LedgerAt, and so is right only for places from there on.
 	Ledger   record.Ledger `cbor:",omitzero"`
 	LedgerAt record.Index  `cbor:",omitempty"`
-	// NothingLost says that the partition is a database that was first used after its cluster was restored, and has had no
-	// forced recovery. Its first branch is Lossy all the same, for the sake of the old cluster's consumers.
+	// NothingLost says that the partition is a database that was first used after its cluster was restored or promoted, and has
+	// had no forced recovery. Its first branch is Lossy all the same, for the sake of the old cluster's consumers.
 	NothingLost bool `cbor:",omitempty"`
 }
 
