@@ -23,3 +23,24 @@ func TestANewActiveKeepsAKeyLockedUntilItsLastLoanEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyOneHomeSharesALoan(t *testing.T) {
+	keys, first := [][]byte{[]byte("k")}, record.Attempt{Home: 1, Epoch: 1}
+	b := &Book{Memory: new(atomic.Int64)}
+	b.Reset(record.Ledger{Loans: []record.Loan{{Attempt: first, Index: 1, Keys: keys}}})
+	d := NewDesk(b, Attempts{}, func(loop.Waker) {}, b.Memory, 1)
+	d.Share(1)
+	for name, c := range map[string]struct {
+		attempt record.Attempt
+		shares  bool
+	}{
+		"the same home":    {record.Attempt{Home: 1, Epoch: 1}, true},
+		"another home":     {record.Attempt{Home: 2, Epoch: 1}, false},
+		"a later epoch":    {record.Attempt{Home: 1, Epoch: 2}, false},
+		"a later recovery": {record.Attempt{Home: 1, Epoch: 1, Recovery: 1}, false},
+	} {
+		if shares := !d.ObstacleToSharing(keys, c.attempt, 1).Exists(); shares != c.shares {
+			t.Errorf("%s may share the loan: %v", name, shares)
+		}
+	}
+}

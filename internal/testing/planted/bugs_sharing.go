@@ -34,7 +34,7 @@ var _ = area([]bug{
 	},
 	// Only one home's transactions share a key.
 	{
-		name: "homes-share-a-loan", test: "front/gateway.TestRivalHomesEachShareTheirTurn",
+		name: "homes-share-a-loan", test: "replica/ledger.TestOnlyOneHomeSharesALoan",
 		family: "transactions", symptom: "P10|P6|P2|P1 streamed",
 		edits: []edit{{"replica/ledger/sharing.go", "return oldest.Attempt.HasHomeOf(a) && ", "return "}},
 	},
