@@ -12,8 +12,8 @@ import (
 // A node cannot see whether its links' requests come from a crowd, which can afford a beat, or from a few busy callers. So
 // gateways say what beat they keep (gateway/base/pace.go). The node keeps their mean, if they bring most of its input.
 
-// leastGathered is how many requests a beat must gather to be worth its delay.
-const leastGathered = 2
+// leastGathered is how many requests a beat must gather to be worth its delay. Each stands for its replicas' packets too.
+const leastGathered = 1
 
 // beats adds up what links have said since a time. Any thread may use it.
 type beats struct {

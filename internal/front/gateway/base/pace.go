@@ -23,6 +23,9 @@ const (
 	leastBusy = loop.BeatWindow * 3 / 5
 	// enoughRequests is what a worker's beat need gather. A longer one would save little, and be waited for at each hop.
 	enoughRequests = 64
+	// A beat above usualBeat would raise the writes' 99th percentile (journal/beats.md), unless it shortens queues. So it must
+	// fit beatsInWait times into the mean wait, as when nodes with many links fall behind (journal/waking-clients.md).
+	usualBeat, beatsInWait = 400 * time.Microsecond, 16
 )
 
 // demand is what a worker saw in one window.
@@ -102,5 +105,6 @@ func (d demand) beat(workers, magnify int, beating bool) time.Duration {
 	}
 	turn := d.busy / time.Duration(d.inputs) * time.Duration(callers) / time.Duration(workers)
 	enough := enoughRequests * loop.BeatWindow * time.Duration(workers) / time.Duration(d.requests)
-	return min(turn/beatsInTurn, max(enough, 2*loop.ShortestBeat))
+	bound := max(usualBeat, d.waited/time.Duration(d.requests)/beatsInWait)
+	return min(turn/beatsInTurn, max(enough, 2*loop.ShortestBeat), bound)
 }
