@@ -21,7 +21,7 @@ The figures are from the on-sale on a quiet virtual EPYC, with three nodes and a
 | A napping thread is held to its core | 89 (78–103); 4.8 | 275 (266–296); 4.8 |
 | Yielding in place of naps | 82 (78–91); 5.6 | 253 (218–272); 5.5 |
 
-None helped. The prototype's gain of 1.27 from pinning did not come back.
+The idle time is spread over all six cores. Pinning the gateway to cores 3 to 5 left pipelines level, and gave single commands 166 (150–181) for 150 (142–164), perhaps since those cores are nearer the load's. Nothing else helped. The prototype's gain of 1.27 from pinning did not come back.
 
 ## Replies in runs
 
@@ -54,6 +54,25 @@ Syncs made 48% of the context switches there, and naps 25%. So syncs now start o
 
 Flat out, 2.5 beats served 150 for 151, and 501 for 482. In another sitting, beats of 0.8 ms with a sync in each took 0.42 of e4f9a9eb's time, but raised p99 from 4.6 to 6.4 ms. **So the aim of 0.45 can be had only for a worse p99,** and was left.
 
+## Many nodes, with few requests on each link
+
+With twelve nodes on the six cores the nodes are the limit, and a beat of 0.4 ms gained nothing: 47,000 a second, against 44,000 with none. It gathered under two requests on a node, which therefore kept none.
+
+So **a beat may grow to 0.8 ms, while that is under a sixteenth of the requests' mean wait.** And a node keeps a beat that gathers one request, not two, since each brings its replicas' packets too.
+
+| Thousands a second; write p99 | 1,000 × 1 | 256 × 16 |
+|---|--:|--:|
+| Twelve nodes: e4f9a9eb | 41 (37–42); 35 | 95 (90–100); 87 |
+| At most 0.4 ms | 57 (50–66); 39 | 170 (160–178); 59 |
+| Up to 0.8 ms, within a twelfth of the wait | 75 (72–77); 27 | 226 (186–230); 39 |
+| Up to 1.5 ms, likewise | 72 (71–77); 27 | |
+| Six nodes: 0.4 ms; a twelfth; a sixteenth | 118; 121; 121 | 407; 394 |
+| Three nodes, likewise | 150; 159; 158 | 431; 440; 433 |
+
+A twelfth gave three nodes at 80,000 a second a p99 of 9.6 ms for 7.0, so it became a sixteenth. Gathering one request, by itself, took six nodes at 20,000 a second from 217 to 188 µs and from a p99 of 6.5 to 5.6 ms, and twelve from 29 to 21 ms.
+
+**The cost:** a wait that comes of distance or a slow disk lengthens the beat too, and then grows by up to 1.5 ms more. That was not measured. A gateway with under 0.6 of a core at work still has no beat, which is the case in a large fleet. One link for a whole gateway was not built.
+
 ## What else did not help
 
 | Design | Result |
@@ -70,6 +89,15 @@ Flat out, 2.5 beats served 150 for 151, and 501 for 482. In another sitting, bea
 **Wrong guess:** that a saturated cluster would gain by longer beats. A closed loop loses by any wait as soon as cores are free.
 
 ## What remains
+
+With the runs, the spaced syncs and [numbered reads](early-reads.md#numbering-the-reads-ahead), the two builds took three turns of 2 s on fresh clusters, past their journals' first lap:
+
+| | e4f9a9eb | Now | Ratio | Aim |
+|---|--:|--:|--:|--:|
+| 1,000 × 1, thousands a second | 90 (77–96) | 160 (151–170) | 1.78 | 1.75 |
+| 256 × 16 | 260 (224–268) | 434 (415–474) | 1.67 | 2.2 |
+| µs at 20,000 a second | 214 (206–216) | 128 (127–132) | 0.60 | 0.45 |
+| A lone write, in ms | 1.2 | 0.9 | | No worse |
 
 A single command takes the gateway 14 to 18 µs, of which about two thirds are the kernel's: over loopback they include the client's side of TCP. No function of Baton's has over 2.3%. With pipelines the gateway is 3 of 10 µs, and its largest items are waits for memory. To serve 2.9 times e4f9a9eb on the five cores that this kernel gives, an operation must fall to 6 µs.
 
