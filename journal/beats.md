@@ -10,7 +10,7 @@ On this virtual EPYC a packet costs 4.5 to 7 µs, a timed sleep 16 to 35, a wake
 ## The design
 
 - **A beat** (`loop/beat.go`). A worker looks at its sockets once in a beat, and naps in between. Rounds for posted tasks still run at once, but end no poll.
-- **The gateway chooses it** (`gateway/base/pace.go`): a fifth of the time that a worker needs to serve each recent caller once, no longer than it takes to gather 64 requests, and at most 0.4 ms. There is none without 32 callers, four requests under way and 0.6 of a core at work. Half of that keeps it, since a beat saves the time by which it is judged.
+- **The gateway chooses it** (`gateway/base/pace.go`): a fifth of the time that a worker needs to serve each recent caller once, no longer than it takes to gather 64 requests, and at most 0.4 ms ([later](waking-clients.md#many-nodes-with-few-requests-on-each-link) 0.8, while requests wait long). There is none without 32 callers, four requests under way and 0.6 of a core at work. Half of that keeps it, since a beat saves the time by which it is judged.
 - **It tells the nodes,** with `ONCE.BEAT`, from format level 5. At level 4 only the gateway has a beat.
 - **Syncs** start at most once in 2.5 beats. It was 1.5 for the figures below, and [later trials](waking-clients.md) answer some of what they leave open.
 - **Shared threads** (`loop/shift.go`). As few threads as stay 70% busy take the loops in turn.

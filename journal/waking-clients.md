@@ -40,7 +40,7 @@ So it gains 1.15 to 1.2 at best, and may gain nothing. Pipelines gained 1.06 in 
 
 ## Time at 20,000 a second
 
-Syncs made 48% of the context switches there, and naps 25%. So syncs now start once in 2.5 beats, not 1.5.
+Syncs made 48% of the context switches there, with their thread's naps, and the workers' naps 25%. So syncs now start once in 2.5 beats, not 1.5.
 
 | Beats of 0.4 ms, unless stated | µs an operation | Write p50, p99 in ms |
 |---|--:|--:|
@@ -71,6 +71,8 @@ So **a beat may grow to 0.8 ms, while that is under a sixteenth of the requests'
 
 A twelfth gave three nodes at 80,000 a second a p99 of 9.6 ms for 7.0, so it became a sixteenth. Gathering one request, by itself, took six nodes at 20,000 a second from 217 to 188 µs and from a p99 of 6.5 to 5.6 ms, and twelve from 29 to 21 ms.
 
+**As built, it gains less than that twelfth did.** In three runs of `benchmarks onsale --nodes 12 --duration 2s` on fresh clusters, single commands went from 54 (53–63) to 63 (60–65), with p99 from 40 to 34 ms, and pipelines from 194 (193–198) to 208 (200–216). Three nodes were level: 166 to 167, 463 to 461 with a worst run of 423, and at 80,000 a second a p99 of 8.0 (7.7–9.5) to 8.5 (8.1–9.6).
+
 **The cost:** a wait that comes of distance or a slow disk lengthens the beat too, and then grows by up to 1.5 ms more. That was not measured. A gateway with under 0.6 of a core at work still has no beat, which is the case in a large fleet. One link for a whole gateway was not built.
 
 ## What else did not help
@@ -99,7 +101,7 @@ With the runs, the spaced syncs and [numbered reads](early-reads.md#numbering-th
 | µs at 20,000 a second | 214 (206–216) | 128 (127–132) | 0.60 | 0.45 |
 | A lone write, in ms | 1.2 | 0.9 | | No worse |
 
-A single command takes the gateway 14 to 18 µs, of which about two thirds are the kernel's: over loopback they include the client's side of TCP. No function of Baton's has over 2.3%. With pipelines the gateway is 3 of 10 µs, and its largest items are waits for memory. To serve 2.9 times e4f9a9eb on the five cores that this kernel gives, an operation must fall to 6 µs.
+A single command takes the gateway 14 to 19 µs, of which about two thirds are the kernel's, as before: over loopback they include the client's side of TCP. No function of Baton's has over 2.3%. With pipelines the gateway is 3 of 10 µs, and its largest items are waits for memory. To serve 2.9 times e4f9a9eb on the five cores that this kernel gives, an operation must fall to 6 µs.
 
 ## A scan's round trips
 
