@@ -333,3 +333,17 @@ We first blamed the permits' own traffic, and lost a quarter of an hour by tryin
 
 That is not the whole cause, and the later runs also had a better seed, so its gain is not certain. Each stop followed a change of controller. Our guess is that an election among 101 voters then needs more new connections than starved machines can make within their timeouts, and that each failure is dialled again at once.
 [That was a part of it](large-cluster-outage.md).
+
+## Small clusters and the sixty at format level 5
+
+### The questions
+
+Credit, the pulse, the short ways and beats had run only on one machine, where a packet never queues, all processes stall together, and 32 cores carry a tenth of the load that is aimed at.
+
+| | Question | Why one machine cannot tell | Cluster |
+|---|---|---|---|
+| 1 | Does the pulse answer through real queues, and slow no failover, beside e4f9a9eb? | Loopback has no queue, and a cut there is a proxy's. | 4 nodes, a gateway and a load machine |
+| 2 | Does a node serve 100,000 a second from sixty links, with nothing in doubt in a surge, also when one slows? Does an upgrade give errors? | Sixty workers, their loads and the nodes need about 100 cores. | 7 nodes, 6 gateway and 3 load machines |
+| 3 | How long do a restart and a rebuild take with much data? | Nodes share one disk and page cache, and there is no network to fill. | 6 nodes, a gateway and 2 load machines |
+| 4 | Do 101 loaded voters keep their controller? | Its 100 connections cost nothing on loopback, and every stall is shared. | 104 nodes on 13 machines, and 6 for load |
+| 5 | If those pass: are 6M a second served through a kill, a hot event and a lost zone, and how far behind are two consumers? | It needs about 500 cores. | The sixty, once |
