@@ -4,6 +4,7 @@ package node_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -84,6 +85,41 @@ func TestAPostThatSlowsWhoeverHoldsItIsNotPassedRound(t *testing.T) {
 	f.run(11 * time.Second) // so the first has shown that it can keep up in the post, and must make way
 	if changes := f.burden(30 * time.Second); changes < 1 || changes > 2 {
 		t.Errorf("the controller changed %d times", changes)
+	}
+}
+
+// keepStarving has a node wait for a core for so long, whenever it has run for so long.
+func (f *fleet) keepStarving(n *fleetNode, runs, waits func() time.Duration) {
+	f.world.After(runs(), func() {
+		n.process.Starve()
+		f.world.After(waits(), func() {
+			n.process.Resume()
+			f.keepStarving(n, runs, waits)
+		})
+	})
+}
+
+func TestASlowControllerStaysWhileTheOthersAreShortOfCoresToo(t *testing.T) {
+	f, observer := settled(t)
+	controller, dice := f.controller(), rand.New(rand.NewPCG(*fleetSeed, 0))
+	about := func(mean time.Duration) func() time.Duration {
+		return func() time.Duration { return mean*9/10 + time.Duration(dice.Int64N(int64(mean/5))) }
+	}
+	others := slices.DeleteFunc(slices.Clone(f.nodes), func(n *fleetNode) bool { return n == controller })
+	for _, n := range others {
+		f.keepStarving(n, about(100*ms), about(35*ms))
+	}
+	f.run(11 * time.Second) // so it has shown that it can keep up in the post
+	f.keepStarving(controller, about(30*ms), about(330*ms))
+	f.timeUntil("it is found slow", func() bool { return observer.Map().Node(controller.Self()).Slow == admin.SlowProcess })
+	victim := others[len(others)-1]
+	victim.process.Kill()
+	took := f.timeUntil("a dead node is down", func() bool { return observer.Map().Node(victim.Self()).Down })
+	if took > 1500*ms {
+		t.Errorf("a failover took %v", took)
+	}
+	if controller.Controller() != controller.Self() {
+		t.Error("the controller has changed")
 	}
 }
 

@@ -68,6 +68,8 @@ type Config struct {
 	Probe func(id, via partmap.NodeID, asked host.Instant)
 	// Refuses reports that nothing has listened at a node's address since it was last heard.
 	Refuses func(partmap.NodeID) bool
+	// Crowded reports that most of this node's peers are short of cores.
+	Crowded func(now host.Instant) bool
 	// Logged lists the voters that are known to have a Raft index on disk.
 	Logged func(index uint64) []partmap.NodeID
 	// Resign asks for another controller.

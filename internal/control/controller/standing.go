@@ -188,11 +188,18 @@ func (d *draft) resignIfSlow() {
 	}
 }
 
-// slowedByPost reports that a large cluster's controller kept up until it took the post, and has been short of processor
-// time ever since. So would the next one be. It stays, and loses its other roles, which leaves it more time for this one.
+// slowedByPost reports that a large cluster's controller is short of processor time, and that the next one would be too:
+// it kept up until it took the post, or its peers have none to spare. It stays, and loses its other roles, which leaves
+// it more time for this one.
 func (d *draft) slowedByPost(s *nodeState) bool {
+	if s.slow != admin.SlowProcess || len(d.m.Nodes) <= timing.Few {
+		return false
+	}
+	if d.Crowded(d.now) {
+		return true
+	}
 	slowBefore := d.now.Sub(d.began) < 3*d.Timing.StrikeGap || s.resignedAt != 0 // it takes that long to be found slow
-	if s.slow != admin.SlowProcess || len(d.m.Nodes) <= timing.Few || slowBefore || d.now.Sub(max(d.began, s.burdenedAt)) > d.Timing.Probation {
+	if slowBefore || d.now.Sub(max(d.began, s.burdenedAt)) > d.Timing.Probation {
 		return false
 	}
 	s.burdenedAt = d.now
