@@ -347,3 +347,6 @@ Credit, the pulse, the short ways and beats had run only on one machine, where a
 | 3 | How long do a restart and a rebuild take with much data? | Nodes share one disk and page cache, and there is no network to fill. | 6 nodes, a gateway and 2 load machines |
 | 4 | Do 101 loaded voters keep their controller? | Its 100 connections cost nothing on loopback, and every stall is shared. | 104 nodes on 13 machines, and 6 for load |
 | 5 | If those pass: are 6M a second served through a kill, a hot event and a lost zone, and how far behind are two consumers? | It needs about 500 cores. | The sixty, once |
+
+Question 4 was asked again after the controller had been made to stay among crowded peers, since only real machines show what their nodes admit to.
+Question 3 was asked again once fills took turns, since that was built for a network that they can fill.
