@@ -189,6 +189,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [large-cluster-outage](large-cluster-outage.md): Why a hundred starved voters elected nobody, and how they take turns
 - [baseline](baseline.md): The first version that ran, 32ba10a, and its figures
 - [figures-at-679f921](figures-at-679f921.md): All the measured figures of the first release
+- [figures-of-fleets-at-level-4](figures-of-fleets-at-level-4.md): Sixty machines and a thousand nodes with v0.4.0
 - [figures-of-earlier-fleets](figures-of-earlier-fleets.md): Sixty machines and a thousand nodes before format level 4, and nine beside Valkey
 - [figures-up-to-1b2439f8](figures-up-to-1b2439f8.md): Those of the second and third, with the comparisons with Valkey
 - [figures-before-fe426946](figures-before-fe426946.md): Those taken on the way to the fourth

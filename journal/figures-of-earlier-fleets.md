@@ -128,7 +128,7 @@ At dbf8663, `baton-faults check` passed a record of 231,000 calls through both f
 
 ## A thousand nodes that stopped
 
-These had the load of [the present figures](../docs/fleet.md#a-thousand-nodes), before [the voters took turns](large-cluster-outage.md).
+These had the load of [the next figures](figures-of-fleets-at-level-4.md#a-thousand-nodes), before [the voters took turns](large-cluster-outage.md).
 
 | Cluster | Served a second for each node | Failovers from the layout on, in about 2.5 minutes |
 |---|---|---|

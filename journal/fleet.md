@@ -290,7 +290,7 @@ Sixty nodes on one machine can be given a few thousand operations a second. Thes
 4. Does flat-out load on a thousand nodes fail live ones over, and does each serve 0.9 of what it does among 64?
 5. On nine machines that each stall now and then, does half an hour of surges and flat-out load still fail live nodes over?
 
-[The manual](../docs/fleet.md) has the answers. The hosts took far more of the machines' time than before, so we cannot say how much of each miss is new, except at a thousand nodes.
+[The figures](figures-of-fleets-at-level-4.md) have the answers. The hosts took far more of the machines' time than before, so we cannot say how much of each miss is new, except at a thousand nodes.
 
 ### Sixty nodes on one machine
 
@@ -348,5 +348,89 @@ Credit, the pulse, the short ways and beats had run only on one machine, where a
 | 4 | Do 101 loaded voters keep their controller? | Its 100 connections cost nothing on loopback, and every stall is shared. | 104 nodes on 13 machines, and 6 for load |
 | 5 | If those pass: are 6M a second served through a kill, a hot event and a lost zone, and how far behind are two consumers? | It needs about 500 cores. | The sixty, once |
 
-Question 4 was asked again after the controller had been made to stay among crowded peers, since only real machines show what their nodes admit to.
-Question 3 was asked again once fills took turns, since that was built for a network that they can fill.
+Two were asked again: 4 once the controller stayed among crowded peers, and 3 once fills took turns. [The manual](../docs/fleet.md) has the figures.
+
+### 1. The pulse
+
+Both releases ran side by side on the same four machines and met the same 21 faults, since the noise drifts by more than any difference. They took alike, fault by fault.
+
+The test of queues could not tell them apart. We ran both flat out beside 40 busy loops a core, and then with each node held to 100 Mbit a second. Each machine got 58 to 215 datagrams in 45 s, but neither release failed a node over: constant starvation raises the timeouts in time.
+The evidence for the pulse is from question 4, where each machine got 5,000 to 29,000 datagrams in 80 s.
+
+Behind that narrow network, with 16,384 requests in flight through one gateway, credit did worse: 26,000 a second with a p99 of 2.4 s and 291,000 refusals, against 31,000, 0.84 s and 307. That was at 5d239568, and was not run again.
+
+### 2. Sixty links
+
+**The first shape measured the tunnels.** Each machine's packets pass through one thread, which carries about 85,000 a second. Six gateway machines of eight cores dropped packets with 4.7 cores idle. We went on with 15 and 10 machines of three cores.
+The first shape had the quietest nodes, though, and served 995,000 a second flat out, or 142,000 a node.
+
+| 700,000 a second offered | Served, thousands | Refusals, millions | `UNKNOWN` |
+|---|--:|--:|--:|
+| e4f9a9eb | 533 | 0.02 | 1,743 |
+| 5d239568, no fault | 701, 660, 535 | 0.08, 22, 66 | 0, 0, 4 |
+| A limp, a starved node, a kill | 666, 533, 636 | 20, 36, 18 | 0 |
+| ff73360b, on other machines: no fault; with two consumers | 696; 701 | 0.5; 12 | 0 |
+| A limp, a kill | 668, 704 | 11, 4 | 0 |
+
+The load sends a refused command again at once, which is why refusals outnumber commands.
+
+**A gateway that had begun to refuse was trapped.** It was served 9,000 a second while its twin on the same machine had all its 23,000. We guessed at the tighter target that it then keeps.
+Our trial without that target, and one with a forced beat of 2 ms, showed nothing: their loads fell out of step with the gateways' restarts. They also had 20 writes in doubt in six runs, which were not traced.
+[The simulator reproduced the trap](many-links.md), and with that fix the worst gateway got 20,000.
+
+**Packets are the limit, and nothing paces them here.** A gateway under 0.6 of a core has no beat. At 25,000 a second a node sent a packet for each operation, and spent 36 µs on it; at 100,000 it spent 13.
+There, reading links took 36% of its time, replicas' input 19%, and system calls 18%. A gateway spent half of its time in system calls.
+
+One live node was failed over, when its machine stalled and it was silent for 63 ms, against a timeout of 57. It was back 50 ms later.
+
+### 3. Much data
+
+The disks read 4 GB a second or more, and a node's folder had 12 GB. One connection carried 160 MB a second and four 470; on the second set of machines, 280 and 670.
+The limits count the keys alone on the quickest path, and on the slowest one also the 4 GB of history, for an empty node.
+
+At 08f576eb a node that took copies in a rebuild received 55 to 165 MB a second, and an empty one from 45 to 560, in waves. Half of the cores were idle. **[Turns](fills-in-turn.md) shortened neither,** though the second network was quicker.
+We did not time when half of the partitions were whole, which is what turns are for. After a kill of all five nodes, the cluster had settled 5 to 6 s after their start.
+
+In the second run two live nodes were failed over, with no error for stock clients. One was silent for 36 ms against a timeout of 35, though its machine showed no stall, so we suspect its tunnel, which the pulse shares. The other was still loading. Neither was traced further.
+
+### 4. The controller
+
+Eight nodes shared each machine of two cores, flat out for 75 to 120 s. The controller was killed near the end, except where there is a dash.
+
+| Build | Controllers that resigned or were lost | Live nodes failed over | From the kill to its failover, s |
+|---|--:|--:|--:|
+| e4f9a9eb | 0, 3 | 1, 2 | –, 3.0 |
+| With the pulse | 1, 2, 1 | 0, 0, 0 | –, 6.4, 5.4 |
+| And a controller that stays among crowded peers | 0, 0, 0 | 1, 1, 0 | 3.4, 2.2, 6.5 |
+
+With the pulse, every change was a resignation. A controller was excused only if it became slow within 10 s of taking the post, so one that was elected at rest resigned when the load came.
+Its successor was soon as slow. One resigned as it was elected, just before it would have failed its dead predecessor over, and was then elected again, which cost 3 s.
+
+It now also stays while most of its peers admit to pauses of 25 ms. Among idle peers it still resigns, since another would do better. We first read the peers' last figure, and failed 3 of 24 simulated seeds: that figure halves every 3 s, until the next pause. An admission now counts for 3 s.
+With pauses at that threshold and only 2.5 a second, one seed in 32 still resigns. To resign for slow commits, as we had planned, would not have helped, since commits took a second there.
+
+**No gain in service is shown.** On the same machines it served 379,000 to 450,000 a second, against 382,000, and the slowest request took 19 to 30 s, against 24. The live node whose failover we read had been silent for 1.2 s, which is all that a pulse earns.
+
+### 5. The sixty: not run
+
+It is to run once, on a release's last code. These sizes follow from the runs above, and have not been tried. It takes about 470 cores for 15 minutes.
+
+| Machines | Each runs |
+|---|---|
+| 60 of four cores, in three zones | `scripts/fleet start DIR HOST ZONE SEED 1 --history-budget 2GB --allow-plaintext` |
+| 30 of four cores | `baton gateway --addr SEEDS --listen 0.0.0.0:6379 --workers 2 --allow-plaintext` |
+| 30 of three cores, one for each gateway | The load below |
+| 2 of eight cores | `baton bench onsale --addr SEEDS --keys 10000 --rate 1000 --consumers 1 --probe=false --json`, for the lag of a consumer of everything |
+| 1 of four cores | A gateway, and `go run ./benchmarks shoppers` |
+
+```sh
+baton bench onsale --addr SEEDS --gateway GATEWAY:6379 --mix sections --keys 300000 --rate 50000,200000 --duration 30s \
+    --connections 256 --pipeline 64 --threads 2 --consumers 0 --probe=false --resend --timeout 30s --json --by-second --start-at TIME
+```
+
+Start with e4f9a9eb, and upgrade under the first rate alone. Then run both rates three times: with no fault, with a kill 10 s into the surge, and with a zone lost for 10 s. `sections` is the hot event.
+
+- **Start each run anew, with `--start-at`.** Loads drain at different times, so those after an overload began up to 50 s apart, and their sum means nothing.
+- **Sample each machine's stolen time and dropped packets every second.** The worst host changed within minutes, so replacing machines helped little. One slow node sets the pace of all.
+- **A gateway's machine may be the limit.** At 200,000 a second it needs about 200 MB a second, and one connection carried 160. If it drops packets, use 60 gateways of one worker.
+- Wait for a killed process's ports to close before starting the next, and stop all of an old cluster before reading logs for false failovers.

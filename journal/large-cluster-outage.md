@@ -70,6 +70,6 @@ Couriers now dial on demand too, as forwarders do. One with a pattern subscriber
 
 Four cores hold about 160 nodes, and the simulator has no processors and no load. Do a thousand nodes on 125 machines, under the load that stopped them, keep serving when their controller is killed, and recover once all their permits have ended?
 
-**They did,** in one run of each: [the figures](../docs/fleet.md#a-thousand-nodes). The build from before did not stop altogether on these machines, in its one run. It took 8 s to replace a killed controller, permits ended 53 times, and it served three fifths as much.
+**They did,** in one run of each: [the figures](figures-of-fleets-at-level-4.md#a-thousand-nodes). The build from before did not stop altogether on these machines, in its one run. It took 8 s to replace a killed controller, permits ended 53 times, and it served three fifths as much.
 
 Still open: the controller changed every few seconds under that load. We did not trace it. Our guess is that it is called slow, resigns, and so moves its work to the next machine.

@@ -103,5 +103,5 @@ Once one node is back the others get a minute, or they would all be rebuilt whil
 ## Not built
 
 - **Voters without copies that stand first.** In the prototype such a controller had false failovers whenever late nodes were borne for only 1.2 s, and that is the limit that ships. It was not tried again.
-- **Resigning for slow commits, and a yardstick that counts stalls of over 60 ms.** The one controller that was replaced above resigned for its slow heartbeats, so these come next. `TestAPostThatSlowsWhoeverHoldsItIsNotPassedRound` requires such a resignation today.
+- **Resigning for slow commits, and a yardstick that counts stalls of over 60 ms.** The one controller that was replaced above resigned for its slow heartbeats, which it [no longer does among crowded peers](fleet.md#4-the-controller).
 - The two known issues in `node/short_of_cores_test.go` starve their nodes with `Pause`, which stops the pulse too. They should get twins with `Starve`.

@@ -39,9 +39,10 @@ Delete each line when it is done.
 - [A surge through many links](many-links.md) still leaves writes in doubt on nodes that get about a twentieth of a core, and dozens of large ones through 64 gateways if the disks stall as it begins. At level 4 the floors of heavy requests and crossings add up over gateways. Whether dividing them slows crossings needs a quiet run. Deferral is not begun.
 - [The surge](../docs/performance.md#a-surge) misses its p99 through one gateway, and at times on sixty nodes. Its faults, and the rate with no overload, have had no quiet run.
 - [A bare write in doubt](many-links.md#a-bare-write-in-doubt) holds up its connection's healthy partitions.
-- [The pulse](pulse.md) has not run on more than 36 real nodes, nor across machines. That a node gives up its roles for a spent quota has been tested only in the simulator. One with 3% of a core left 23 writes in doubt.
-- Not begun: voters with no copies, resigning for slow commits, the drills at sixty nodes, and every run on separate machines.
-- [Healing](fills-in-turn.md) met 2.5 times the disk's limit in two runs of three, at 2 GB a node. Adding a node takes 3.5 to 6.6 times, often with a write p99 of about 100 ms, which is not traced. Drains and separate machines have not been timed since.
+- With [the pulse](pulse.md), live nodes are [still failed over](fleet.md#4-the-controller) now and then on separate machines. That a node gives up its roles for a spent quota has been tested only in the simulator. One with 3% of a core left 23 writes in doubt.
+- Not begun: voters with no copies, the drills at sixty nodes, and the runs on [sixty machines](fleet.md#5-the-sixty-not-run) and a thousand nodes.
+- A gateway under 0.6 of a core has no beat, so in a large cluster [packets are the limit](fleet.md#2-sixty-links). Credit behind a narrow network needs [another run](fleet.md#1-the-pulse).
+- [Healing](fills-in-turn.md) met 2.5 times the disk's limit in two runs of three, at 2 GB a node. Adding a node takes 3.5 to 6.6 times, often with a write p99 of about 100 ms, which is not traced. On five separate machines neither got quicker. Drains have not been timed.
 
 ## Ground
 

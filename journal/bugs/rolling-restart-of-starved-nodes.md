@@ -1,6 +1,6 @@
 # A rolling upgrade gives errors on machines that are short of cores
 
-**Found by** [a run on sixty machines](../../docs/fleet.md). It is open: `TestKnownIssueARollingRestartOfStarvedNodesGivesErrors`.
+**Found by** [a run on sixty machines](../figures-of-fleets-at-level-4.md). It is open: `TestKnownIssueARollingRestartOfStarvedNodesGivesErrors`.
 
 **How it shows.** Three simulated nodes each wait up to 350 ms for a core after every 20 ms. A gateway's client gets no error from that alone, in ten minutes on each of three seeds. Once the nodes are restarted in turn, it gets `UNKNOWN` on 11 seeds of 12.
 
