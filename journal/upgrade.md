@@ -32,3 +32,14 @@ Neither found a fault in the upgrade itself.
 
 The benchmark first sampled the folder's size every 20 ms, and reported that the upgrade needed 50 MB. It had missed the journal's copy of 268 MB, which is allocated and renamed in less time than that when the journal is nearly empty.
 It now reports the largest file, and the simulated test gives each node just that much room.
+
+## The figures from format 1
+
+| With 2 GB of values on each of three nodes | |
+|---|--:|
+| From SIGTERM until all partitions serve again | 13 and 20 s |
+| The same for a restart with no upgrade | 8 and 10 s |
+| A node's folder, which grew by under 10 MB | 2,390 MB |
+| Free room that it needs: the size of its largest file, here the journal | 268 MB |
+
+Those are two runs of [`go run ./benchmarks upgrade`](../docs/benchmarking.md), with all three nodes on one disk of an overloaded machine. The upgrade's own part is the time to read and write the folder, history included, so scale it by your folder and your disk.
