@@ -86,7 +86,7 @@ go run ./benchmarks/versus --baton ./baton-v0.1.0 --baton ./baton --volatile --r
 | A lone client's write, p50 in ms | 955 | 0.19 | 0.78 | 0.80 | | under 1 | met |
 
 The two misses, and the margin for pipelined writes, are smaller than the spread of the runs. Baton reaches the further aim only on the hot key and the hot tag.
-Durable Valkey's lone writer [waits for a timer](../docs/benchmarking.md#against-valkey). [The journal](throughput.md) has the profiles, and the designs that were tried.
+Durable Valkey's lone writer [waits for a timer](../docs/benchmarking.md#the-benchmarks). [The journal](throughput.md) has the profiles, and the designs that were tried.
 
 ## Other loads
 

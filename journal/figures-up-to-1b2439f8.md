@@ -225,7 +225,7 @@ The slowest request through a gateway of two workers, at 150,000 operations a se
 | Kill of the controller | 50 / 61 | 90 | 77 / 90 |
 | Freeze | 112 / 115 | 120 | 52 / 71 |
 
-Its [cost](../docs/benchmarking.md#the-gateways-cost), as medians of three runs. Rates are in thousands of operations a second.
+Its [cost](../docs/benchmarking.md#the-benchmarks), as medians of three runs. Rates are in thousands of operations a second.
 
 | | Gateway | Beside | Target |
 |---|--:|--:|---|
