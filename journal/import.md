@@ -46,7 +46,7 @@ The machine was too busy for the wall times to differ reliably: 4.1 s twice befo
 One goroutine reads a snapshot, and for a million small hashes it took 4.5 s of processor time. A seventh of that was the library's CRC, which is slow for short inputs. Our own tables, and using
 the bundles' memory again, together brought it to 3.3 s. Decoding on several goroutines is the next step, should the nodes ever outrun it.
 
-No run had a quiet machine. Besides the [published medians](../docs/moving-in.md#versions-and-speed), the same code gave 184,000 strings and about 130,000 hashes a second while three times as many threads wanted to run as there were cores.
+No run had a quiet machine. Besides the [published medians](#figures-of-the-benchmark), the same code gave 184,000 strings and about 130,000 hashes a second while three times as many threads wanted to run as there were cores.
 
 ## The way back
 
@@ -70,3 +70,27 @@ the passing over of changes that a copy has already, because those need a backlo
 ## Not done
 
 An import keeps no position, so a killed one starts again.
+
+## Figures of the benchmark
+
+The figures are from `go run ./benchmarks moving`, with a million keys and four nodes on 6 cores of a 32-core EPYC. The first two rows are from a quiet machine, and a slow one gave 100,000 to 120,000 for strings. The rest are from a busy one, so they are rough.
+Each is for a whole command, from its start to its exit. An import's target is 200,000 keys a second.
+
+| A second | Strings of 256 bytes | Hashes of 8 fields, with deadlines | Runs |
+|---|--:|--:|---|
+| Keys imported from a file | 285,000; worst 216,000 | **174,000: missed** | Median of three, at 4bd60f0 |
+| Keys imported from a live Valkey | 282,000; worst 280,000 | **173,000: missed** | Likewise |
+| `INCR`s followed, from one primary | 140,000 | 88,000 | One, at 27cf72c |
+| Keys verified | 55,000 | 73,000 | Likewise |
+| Keys followed back, from a snapshot | 100,000 | 56,000 | Likewise |
+
+That one run also timed single keys. Baton's `RESTORE` is synced on three copies, and Valkey's is not saved at all. The small values went in pipelines of 256.
+
+| Value | `DUMP` | In Valkey | `RESTORE` | In Valkey |
+|---|--:|--:|--:|--:|
+| A string of 256 bytes | 3.4 µs | 3.3 µs | 16 µs | 2.3 µs |
+| A hash of 8 fields | 3.8 µs | 3.1 µs | 30 µs | 2.8 µs |
+| A string of 8 MiB | 26 ms | 67 ms | 77 ms | 20 ms |
+| A hash of 100,000 fields | 33 ms | 37 ms | 85 ms | 27 ms |
+| A sorted set of 100,000 | 14 ms | 11 ms | 116 ms | 48 ms |
+| A list of 100,000 | 21 ms | 18 ms | 65 ms | 4.8 ms |
