@@ -48,7 +48,6 @@ Delete each line when it is done.
 
 - CI takes about 30 minutes, against an aim of 18. It starves beside other work, so give it the machine. The gateway's tests in one process hold over 14 GB.
 - `Copy` has 315 methods, against an aim of 220. The gateway has no `lane` package.
-- `docs/formats.md` was not rewritten for level 5, and `once.md` is still in the manual.
 
 ## Features
 
