@@ -185,6 +185,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [counting-instructions](counting-instructions.md): A meter that noise cannot move, and e4f9a9eb's counts
 - [slowest-request](slowest-request.md): Timing the slowest request of a whole load through a failure
 - [timing-outages](timing-outages.md): Timing a partition's outage from outside
+- [zone-traffic](zone-traffic.md): How many bytes of the on-sale cross zones
 - [fleet](fleet.md): What runs on 60 and 1,000 nodes taught
 - [large-cluster-outage](large-cluster-outage.md): Why a hundred starved voters elected nobody, and how they take turns
 - [baseline](baseline.md): The first version that ran, 32ba10a, and its figures
