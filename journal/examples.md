@@ -37,4 +37,18 @@ has no list, and a record is changed in place. Run side by side on a busy machin
 What is left is mostly cache misses in the maps. A large batch is also shared among threads by partition. We did not measure that step by itself.
 With three processes at saturation, its p99 was then 47 ms in one run, at 63,000 changes a second.
 
-[Consumers](../docs/consumers.md#examples) has the figures.
+## Figures
+
+The scorer applies changes on one core, and the indexer on several. Each change goes to an owner and a standby. So run enough processes that, with one dead, twice the changes still leave them some room.
+
+The figures are from one run each of `go run ./benchmarks examples --processes 3 --phase 8s`, for the code of 43dc027, on a 32-core EPYC that ran nothing else, with four nodes on 6 cores. A node was killed, and then one process of each example.
+Lag runs from a change to its being applied, and its target is 250 ms at p99. The cores include the standbys'. The scorer followed every key. After each run both examples equalled the cluster.
+
+| On-sale | Example | Changes a second | Cores for 100,000 | Lag p99, ms | Takeover, ms |
+|---|---|--:|--:|--:|--:|
+| At the peak beside them, 198,000 operations a second | Scorer | 57,000 | 1.8 | 25 | 81 |
+| | Indexer | 28,000 | 4.6 | 34 | 166 |
+| Saturated: with `--rate 480000`, it served 403,000 | Scorer | 123,000 | 0.9 | 38 | 114 |
+| | Indexer | 63,000 | 3.1 | 47 | 210 |
+
+Size by the saturated rows. A process that has little to do costs far more for each change.
