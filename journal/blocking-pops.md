@@ -48,3 +48,19 @@ With a timeout of 0, no outage loses an element.
 To the checker's model a blocking pop is a pop at some moment of its call. That catches a lost or repeated element, but a waiter that is never woken looks like one that began its wait at an empty moment.
 So a second rule finds an element that was in the list for longer than the gateway's timeout while a waiter slept. With the wake-up removed, the simulator failed at seed 12. With waiters not sent again
 after their node died, it took until seed 221, and the scripted test is what guards that.
+
+## Speed beside Valkey
+
+Milliseconds from a push until blocked workers have all its elements, with go-redis. Valkey syncs each write on one copy, and Baton on three.
+The machine had 32 cores and was busy with other work, so compare the columns and not the last digits.
+
+| Waiters | Push | Valkey | A node | Through a gateway |
+|--:|---|--:|--:|--:|
+| 1 | 16 bytes | 0.6 | 1.8 | 1.9 |
+| 1 | 64 KiB | 1.4 | 3.5 | 3.2 |
+| 10,000 | 16 bytes | 1.5 | 1.7 | 2.1 |
+| 10,000 | 1,000 elements | 24 | 29 | 47 |
+
+```sh
+go test -C interop -tags interop -run '^$' -bench BlockingPops .
+```

@@ -88,3 +88,17 @@ No cost shows, though the noise could hide about 2%. The machine was overloaded.
 
 - Entries of epoch 0 looked harmless. But two loops over the map took them for partitions in trouble. One kept the least number of copies from ever rising, which the simulator found in its fixed sample. The other had `FLUSHALL` wait for databases that did not exist. `Map.Used` is now the way to loop.
 - The checker first took an `MSET` in a database apart by group, as it does a gateway's, and then complained that the parts were saved together.
+
+## Speed beside Valkey
+
+Operations a second in database 1, from `valkey-benchmark --dbnum 1 -c 64 -P 16`, as the median of three runs. Baton had three nodes of two workers each, and synced every write on all three.
+Valkey 9.1 was one server with `appendfsync always` and no replica. The machine's 32 cores were overloaded with other work, so take these as rough.
+
+| Command | Valkey | Baton's active | Through a gateway |
+|---|--:|--:|--:|
+| `SET`, 256 bytes | 198,000 | 137,000 | 96,000 |
+| `GET`, 256 bytes | 210,000 | 200,000 | 127,000 |
+| `MSET`, ten keys | 22,600 | 20,300 | 21,400 |
+| A script that writes two keys | 45,900 | 24,800 | 26,700 |
+| `SET`, 16 KiB | 9,100 | 10,100 | 10,300 |
+| `GET`, 16 KiB | 79,600 | 66,900 | 20,600 |

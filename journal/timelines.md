@@ -79,3 +79,8 @@ It is one run of 3 s each on a very busy machine, without a gateway, so these ar
 
 The target of twice is not met. In `BenchmarkTimeline`, searching the tree is the largest part: a delivery searches about ten times, and each replica four.
 Not tried yet: keeping the head beside the tree's root, deriving the index on each copy in place of logging it, and packing entries into blocks.
+
+## Memory
+
+By `used_memory`, a stream of one small entry takes 1.3 KB, each further entry 66 bytes beside its fields and values, and a pending entry 160 more.
+That was measured on 10,000 such streams and on one of two million entries of 11 bytes, with names of 7 and 8 bytes for the group and consumer.
