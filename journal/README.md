@@ -189,6 +189,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [fleet](fleet.md): What runs on 60 and 1,000 nodes taught
 - [large-cluster-outage](large-cluster-outage.md): Why a hundred starved voters elected nobody, and how they take turns
 - [baseline](baseline.md): The first version that ran, 32ba10a, and its figures
+- [earlier-releases](earlier-releases.md): All that each release up to v0.4.1 added and fixed
 - [figures-at-679f921](figures-at-679f921.md): All the measured figures of the first release
 - [figures-of-fleets-at-level-4](figures-of-fleets-at-level-4.md): Sixty machines and a thousand nodes with v0.4.0
 - [figures-of-earlier-fleets](figures-of-earlier-fleets.md): Sixty machines and a thousand nodes before format level 4, and nine beside Valkey
