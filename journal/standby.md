@@ -25,6 +25,8 @@ Only the first was built. Before that, an exhaustive model of two partitions pas
 | Snapshots are loaded only without a mark. The first mark afterwards is no lower than any log's end at the start of its epoch. | A second shipper's later records have been saved past the mark. |
 | After a promotion, an active cuts to the mark only if its log has no branch from since. | Either a partition whose first active dies keeps its tail, or a later failover cuts new writes. |
 | Time starts as far behind the node's clock as the primary's can be. | A standby whose clock is ahead frees held seats early. |
+| The clocks are compared [while loading too](bugs/a-torn-promotion-expired-keys-early.md). | The same, after `--accept-torn`. |
+| Homes drop [the former primary's mail](bugs/a-promotion-repeated-messages.md), which they know by its epoch. | A message that was published after the mark is heard twice. |
 | A primary that hears of a later reign is fenced for good. Clients go to a later reign at once, and never back. | Two regions sell, or a gateway returns to the one that restarted. |
 
 ## What changed on the way
@@ -59,6 +61,6 @@ So a promotion meets its 3 s, at sizes up to 150 MiB a node. The mark's age met 
 - **Short rollbacks.** Names are rewound to 0. To go back only to the fork, a standby must be sure to know of each of a name's resets.
 - A standby's copies are not vetted, so it sets no orphan aside. If all its voters came back on disks from before a promotion, `baton recover` would treat it as a standby, and keep only the best copy that is up.
 - If the primary's skew changes later, the standby's does not. Lifetimes hold, but times of day are off after a promotion. Status warns once the clocks are a second apart.
-- Seen in a review, and not run: after `--accept-torn` there is no comparison of the clocks, so a standby whose clock is ahead expires keys early. Shipped mail keeps the primary's fence, which is compared with the standby's, so after a forced recovery a message that was on its way at the mark may be dropped or repeated.
+- The clocks are compared only while a shipper works, and not during one round of snapshots. Drift since then is not allowed for beyond 100 ms.
 - Nothing has run with TLS, with `--hide-crashes`, or on more than five nodes a region.
-- The copies' part runs through seeded faults, one partition at a time. The shipper, loans and request ids are tested only with real processes. No test follows mail across a promotion.
+- The copies' part runs through seeded faults, one partition at a time. The shipper, loans and request ids are tested only with real processes. Mail across a promotion is tested only at its home.

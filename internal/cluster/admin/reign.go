@@ -17,7 +17,7 @@ const (
 const (
 	// OpMirror starts a standby's next term, in Mode and past Epoch. Only a standby that stays one keeps its mark.
 	OpMirror Op = "mirror"
-	// OpMark commits a standby's mark.
+	// OpMark commits a standby's mark, and compares the clocks. A loading standby is sent no Mark, and only compares them.
 	OpMark Op = "mark"
 	// OpPromote makes a standby the primary.
 	OpPromote Op = "promote"

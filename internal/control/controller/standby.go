@@ -38,10 +38,16 @@ func (d *draft) changeReign(q *admin.Request) error {
 		return errNoStandby
 	case asked.Term != r.Term:
 		return errOldTerm
-	case q.Op == admin.OpMark:
-		return d.commitMark(r, asked)
+	case q.Op == admin.OpMirror:
+		return d.mirror(r, asked)
+	case asked.ArrivedMs == 0:
+		return admin.ErrRetry
 	}
-	return d.mirror(r, asked)
+	if r.AheadMs = asked.ArrivedMs - asked.NowMs; r.Mode == admin.Loading && len(asked.Mark) == 0 {
+		d.Reign = &r
+		return nil
+	}
+	return d.commitMark(r, asked)
 }
 
 // startTerm gives every partition a new epoch under a reign, even one whose members all seem dead.
@@ -74,11 +80,8 @@ func (d *draft) mirror(r partmap.Reign, q *admin.Pairing) error {
 // commitMark takes the shipper's word that every member has held the mark's records, in an epoch of this term.
 // Later epochs have them too, unless one was recovered from old disks.
 func (d *draft) commitMark(r partmap.Reign, q *admin.Pairing) error {
-	switch {
-	case r.Mode != admin.Standby || q.Recovery != r.Recovery || len(q.Mark) != len(d.m.Entries):
+	if r.Mode != admin.Standby || q.Recovery != r.Recovery || len(q.Mark) != len(d.m.Entries) {
 		return errOldTerm
-	case q.ArrivedMs == 0:
-		return admin.ErrRetry
 	}
 	mark := make([]record.Index, len(q.Mark))
 	for i, e := range d.m.Entries {
@@ -93,7 +96,7 @@ func (d *draft) commitMark(r partmap.Reign, q *admin.Pairing) error {
 	if slices.Equal(mark, r.Mark) && q.MarkMs <= r.MarkMs {
 		return nil
 	}
-	r.Mark, r.MarkMs, r.MarkSkewMs, r.AheadMs = mark, q.MarkMs, q.SkewMs, q.ArrivedMs-q.NowMs
+	r.Mark, r.MarkMs, r.MarkSkewMs = mark, q.MarkMs, q.SkewMs
 	d.Reign = &r
 	return nil
 }

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -45,6 +46,7 @@ func TestAMarkIsRefusedUnlessItsRecordsAreSureToBeHeld(t *testing.T) {
 			_ = o.operate(admin.Request{Op: admin.OpDatabase, Database: 3, Pairing: q})
 		},
 		"a term has begun since": func(o *board, _ *admin.Pairing) { _ = o.operate(o.mirror(admin.Standby)) },
+		"it has no places":       func(_ *board, q *admin.Pairing) { q.Mark = nil },
 		"a promotion has come":   func(o *board, _ *admin.Pairing) { _ = o.operate(o.pairing(admin.OpPromote)) },
 		"disks were recovered since": func(o *board, _ *admin.Pairing) {
 			o.restart(a, b, c)
@@ -138,5 +140,44 @@ func TestADatabaseThatBeginsAfterAPromotionHasLostNothing(t *testing.T) {
 	forced.Cause = partmap.ForcedRecovery
 	if o.m.Apply(&partmap.Command{Base: o.m.Index, Changes: []partmap.Change{{Partition: p, Entry: forced}}}, o.m.Index+1).BeganAfterLoss(p) {
 		t.Error("a forced recovery is overlooked")
+	}
+}
+
+func TestAPromotionWithoutAMarkKnowsHowFarTheClockIsAhead(t *testing.T) {
+	const aheadMs = 60_000
+	compare := func(o *board, q admin.Request) error {
+		q.Pairing.NowMs, q.Pairing.ArrivedMs = 1000, 1000+aheadMs
+		return o.operate(q)
+	}
+	for name, unmark := range map[string]func(*board) error{
+		"it loads again": func(o *board) error {
+			return errors.Join(compare(o, o.mark(20)), o.operate(o.mirror(admin.Loading)))
+		},
+		"it is recovered by force": func(o *board) error {
+			err := compare(o, o.mark(20))
+			o.restart(a, b, c)
+			o.run(time.Second)
+			for _, id := range []partmap.NodeID{a, b, c} {
+				o.answer(id, 1, 9)
+			}
+			o.run(time.Second)
+			o.losses(t, false)
+			o.run(time.Second)
+			return err
+		},
+		"it has only loaded": func(o *board) error {
+			return errors.Join(o.operate(o.mirror(admin.Loading)), compare(o, o.pairing(admin.OpMark)))
+		},
+		"it has loaded, and awaits its first mark": func(o *board) error {
+			return errors.Join(o.operate(o.mirror(admin.Loading)), compare(o, o.pairing(admin.OpMark)), o.operate(o.mirror(admin.Standby)))
+		},
+	} {
+		o := newStandby(t)
+		err, promote := unmark(o), o.pairing(admin.OpPromote)
+		promote.Pairing.AcceptTorn = true
+		err = errors.Join(err, o.operate(promote))
+		if r := o.m.Reign; err != nil || !r.Serves() || r.Mark != nil || r.AheadMs != aheadMs {
+			t.Errorf("%s: %v, under %+v", name, err, r)
+		}
 	}
 }

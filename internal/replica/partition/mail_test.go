@@ -46,9 +46,13 @@ func (n *node) settled(r partition.Receipt, w *bell) bool {
 
 // takes reports whether a message with the stamp of that epoch and record is logged.
 func (n *node) takes(id record.RequestID, number uint64, e record.Epoch, i record.Index) bool {
+	return n.takesStamp(id, number, record.Stamp{From: 9, Epoch: e, Index: i})
+}
+
+func (n *node) takesStamp(id record.RequestID, number uint64, s record.Stamp) bool {
 	before, payload := n.LoggedBytes(), make([]byte, 1000)
 	n.numbered(partition.Numbered{User: "shop", ID: id, Number: number, Floor: 1}, func(txn *partition.Txn) string {
-		txn.Stamp(&record.Stamp{From: 9, Epoch: e, Index: i})
+		txn.Stamp(&s)
 		txn.Publish(&record.Message{Channel: []byte("news"), Payload: payload})
 		return "+OK\r\n"
 	}).want(partition.Runs, "+OK\r\n")

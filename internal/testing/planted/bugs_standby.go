@@ -19,6 +19,14 @@ var _ = area([]bug{
 		edits: []edit{{"replica/partition/standby.go", "max(t.Map.Reign.AheadMs, 0)+nodesApartMs", "nodesApartMs"}},
 	},
 	{
+		name: "loading-forgets-the-clocks", test: "replica/partition.TestTimeAfterAPromotionIsNeverAheadOfThePrimarys", odds: unseen,
+		edits: []edit{{"cluster/partmap/reign.go", ", AheadMs: r.AheadMs}", "}"}},
+	},
+	{
+		name: "a-promotion-repeats-mail", test: "replica/partition.TestMailFromBeforeAPromotionIsNeverPublishedAgain", odds: unseen,
+		edits: []edit{{"replica/partition/mail.go", "m != nil && m.Reign.Forks(s.Epoch)", "false"}},
+	},
+	{
 		name: "a-fenced-epoch-resumes", test: "replica/partition.TestAFencedEpochRunsNothingButShowsItsLog", odds: unseen,
 		edits: []edit{{"replica/partition/lead.go", "if !l.withholds && c.opensSoon(t)", "if c.opensSoon(t)"}},
 	},
