@@ -17,6 +17,7 @@
 The simulator follows the newest branch back through its parents, and gives those changes in the form that consumers get. The checker fills each gap with them, and three more scouts search that model, as they would a history with no gap.
 
 **A hint is no evidence.** An order that they find is replayed against the model that the record alone gives, with its gaps. Only Porcupine refuses a history, and it never sees a hint. The new scouts take turns with the old ones, in the same time.
+We found no record on which a wrong hint gets as far as the replay, so `TestAnOrderThatFitsOnlyTheHintIsRefused` hands one straight to the scouts.
 The hook takes no lock and draws nothing. Seed 184's trace is the same but for its verdict and the printed configuration.
 
 ## Result
