@@ -165,7 +165,7 @@ Not tried: more frequent marks, which cost more pauses; and keeping records in m
 
 ### The other targets with 256 connections
 
-These runs are of 5f306534, by [the command in the manual](../docs/performance.md#archives-and-backups). Each had a cluster without the archive and then one with it. The cores waited for the host for 3.0, 0.7 and 0.8 s.
+These runs are of 5f306534, by [the command in the manual](figures-of-v0.4.md#archives-and-backups). Each had a cluster without the archive and then one with it. The cores waited for the host for 3.0, 0.7 and 0.8 s.
 
 | Offered, thousands a second | Archive | Age at p99, s | Write p99, ms | Flat out, thousands | Slowest write at a kill, ms | Backup, s: idle, under load, a copy | Restore, s: and three copies |
 |--:|---|--:|--:|--:|--:|--:|--:|

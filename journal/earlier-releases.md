@@ -106,7 +106,7 @@ Operating:
 
 ### Worse than in v0.3.0
 
-- Direct clients and a lone node get [less throughput](../docs/performance.md#throughput), and so does [a gateway of one core with 1,000 pipelines](../docs/performance.md#measured-at-earlier-commits).
+- Direct clients and a lone node get [less throughput](figures-of-v0.4.md#throughput), and so does [a gateway of one core with 1,000 pipelines](figures-of-v0.4.md#measured-at-earlier-commits).
 - After a failover, streams reopen up to 35 ms later.
 - Above 16 voters, an election takes longer if its first candidates are dead too.
 
@@ -119,7 +119,7 @@ Many of these features and fixes begin only once the upgrade is finished.
 - [`baton archive`](../docs/backup.md) keeps a moment of every second in a folder or an S3 bucket, and `baton restore` goes to any of them without the old cluster. A backup is of one moment of all partitions, and can go to a bucket too.
 - Nodes [encrypt](../docs/security.md#encryption) what they send each other, with no setting. A certificate needs no `--tls-ca`, and `--tls-server-name` lets all nodes share one.
 - A gateway [hands its connections over](../docs/gateway.md#replacing-a-gateway) to a new process, can [keep them through its own crash](../docs/gateway.md#hiding-a-crash), and has a systemd unit.
-- [A frozen node holds requests up for less time](../docs/performance.md#failover). A restarted node votes while it loads, with no wait once the upgrade is finished, and each copy serves once it is loaded. A new copy is filled from its active's memory. Refills and consumers' snapshots go on through new epochs, and a trim rewrites only the keys that have changed.
+- [A frozen node holds requests up for less time](figures-of-v0.4.md#failover). A restarted node votes while it loads, with no wait once the upgrade is finished, and each copy serves once it is loaded. A new copy is filled from its active's memory. Refills and consumers' snapshots go on through new epochs, and a trim rewrites only the keys that have changed.
 - A gateway [shares identical reads](../docs/gateway.md#hot-keys) of a hot key. [`SLOWLOG GET WHY`](../docs/monitoring.md#slow-commands) gives each slow command's partition, node and cause.
 - [Redis streams](../docs/redis-streams.md), so BullMQ, RQ and socket.io's streams adapter work. A consumer of changes must accept the type, or it stops at the first such key.
 - `PFADD`, `PFCOUNT` and `PFMERGE`, with values that move to and from Redis; `ROLE`; and Lua's `struct`.

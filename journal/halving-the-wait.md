@@ -169,7 +169,7 @@ More garbage leaned the right way in every column, as it did [once before](heali
 
 ## The floor of each step
 
-At 62e4962e, on a quiet host, a kill took 25 ms against 1b2439f8's 34, and a freeze 64 against 97 ([all the figures](../docs/performance.md#failover)). At fe426946, on a busy one, they had taken 32 against 31, and 74 against 95.
+At 62e4962e, on a quiet host, a kill took 25 ms against 1b2439f8's 34, and a freeze 64 against 97 ([all the figures](figures-of-v0.4.md#failover)). At fe426946, on a busy one, they had taken 32 against 31, and 74 against 95.
 No change in between aimed at those two figures, so the host is the likely cause.
 
 To measure the floor, we ran the same trials at 10,000 operations a second, where little queues. Times are ms from the fault. At full load on loopback they are the middle of four runs' medians, and otherwise medians of three or four trials.

@@ -90,7 +90,7 @@ On four busy cores with one worker a node, a checkout on a hot event took 47 µs
 
 ### At 5f306534
 
-[Performance](../docs/performance.md#transactions-across-partitions) has the commands. The cores waited for the host for 51, 25 and 6 s.
+[Performance](figures-of-v0.4.md#transactions-across-partitions) has the commands. The cores waited for the host for 51, 25 and 6 s.
 
 | Measure | Three runs | With, and without | Target |
 |---|---|---|--:|

@@ -4,11 +4,13 @@ Delete each line when it is done.
 
 ## Losses and wrong answers, which come before more speed work
 
+- After two old disks, the third node can [drop the last one or two writes](bugs/open-last-writes-dropped-after-a-restart.md). A patch mends that, but makes orphans at plain power cuts. Measure how often, and choose.
+- A script or pop that gets `UNKNOWN` loses its element, and an import drops `IDMP` ids. Both are stated as limits.
 - The order of messages that broke once with rarer ticks was not found again in 2,250 seeds.
 
 ## Failures that can turn CI red
 
-[One simulated seed in 1,600](fresh-seeds.md) failed, each time in a new or rare way, and any change of timing deals the seeds anew. The planted bugs' control runs several hundred, mostly for `count-passes-a-loan`, `journal-never-syncs`, `refill-undoes-the-tail` and `recovers-from-the-shortest-log`.
+[One simulated seed in 1,600](fresh-seeds.md) failed, each time in a new or rare way, and any change of timing deals the seeds anew. The planted bugs' control runs several hundred. A focused test can also stop catching its planted bug, if it did so by the luck of its timing.
 
 - `P8 answered` for [a command behind a slow transaction](fresh-seeds.md#what-is-left) (`sweeps` 6000210 at 0668a070).
 - A few [scripted tests](bugs/tests-that-held-under-one-seed.md) fail under some other seeds of their worlds.
@@ -20,18 +22,19 @@ Delete each line when it is done.
 
 - 10,000 new seeds; a [check of all promises](promises-under-faults.md) on a quiet machine, after the changes that followed 75b4340a. Long pipelines of contended transactions once passed 40 s on starved cores.
 - A new tester for the pulse, the piles, the direct clients' short way, the script cache, and the removal of level 3. TLS on the gateway's short way has no test.
-- No second reader yet: that `earliestIn` [dates a bundle's writes](bugs/checker-misdated-a-part-in-a-gap.md#a-bundles-writes-are-parts-too) from their sending.
+- Neither tester nor second reader: the beat of 0.8 ms; credit's divided windows and its rule for stalled disks; the controller that stays among crowded peers; giving up roles for a spent quota; the scan's wait for all shared loans; the standby's clock and mail at a promotion. Fills in turn, the lone node's witness and the table of ids have only been read, and the tests of fills were not seen to fail.
+- [A load for caches and pops](patches/caches-and-pops-load.patch) found two stale caches. Run it again with the check of promises.
 - [Wider than their causes](bugs/tests-that-were-eased.md#a-third-reading): `check/turns.go`, `check/outages.go`, and the excuses for a recovery and a slow disk. No seed runs a gateway's general way without beats.
-- `e2e/testdata/format-5.zip` predates shared loans and floors, and `packaging/baton.pgo` predates the short ways. Write both again.
+- `e2e/testdata/format-5.zip` predates shared loans, floors and the standby. Write it again. `packaging/baton.pgo` predates the short ways, but [a new one gained nothing](cost-of-links.md#what-did-not-pay).
 
 ## Speed
 
-[The figures](../docs/performance.md#the-on-sale) miss every target. Valkey has not been run beside them.
+[The figures](../docs/performance.md#the-on-sale) meet the targets for single commands and failover, and miss the others. A lone client's write, the open-loop rate within 10 ms, and the first version need quiet runs on the last commit.
 
 - Instructions have fallen to 0.55 on nodes and about 0.6 in the gateway, but time much less. [One core of six stays idle](waking-clients.md), which needs a run on a kernel that does not pack threads, and with single commands the kernel has 65% of the gateway's time. [The short way](short-way.md), [the gateway's](gateway-short-way.md), [piles](piles.md), [beats](beats.md) and [early reads](early-reads.md) have the profiles.
 - [One node on eight cores](one-machine.md) serves 1.25 times what v0.4.1 did, against an aim of 2. Its reads' poll costs a fifth.
-- Not begun: bytes on disk; one link for a gateway; the shape of sixty nodes; slow commands (`BITOP`, `PSUBSCRIBE`, `MGET` across slots); TLS handshakes. Direct `MULTI`s take the general way.
-- Stalls of 0.2 to 0.5 s when load begins are not traced. Failover times need a quiet run beside v0.4.1.
+- Not begun: bytes on disk; one link for a gateway; slow commands (`BITOP`, `PSUBSCRIBE`, `MGET` across slots); TLS handshakes. Direct `MULTI`s take the general way.
+- Stalls of 0.2 to 0.5 s when load begins are not traced.
 - [Atomic bare commands](bare-commands.md) made `MSET` of random keys 2 to 10 times slower, and of contended keys about 15 times.
 
 ## Surges and large clusters
@@ -46,12 +49,12 @@ Delete each line when it is done.
 
 ## Ground
 
-- CI takes about 30 minutes, against an aim of 18. It starves beside other work, so give it the machine. The gateway's tests in one process hold over 14 GB.
-- `Copy` has 315 methods, against an aim of 220. The gateway has no `lane` package.
+- CI takes about 33 minutes, against an aim of 18. Its first half waits for the planted bugs, often with most cores idle. It starves beside other work, since Linux shares the cores between sessions before it looks at `nice`; a cgroup with `cpu.idle` does make other work yield. The gateway's tests in one process hold over 14 GB.
+- `Copy` has over 300 methods, against an aim of 220. The gateway has no `lane` package.
 
 ## Features
 
-Not begun: eviction, the audit trail, a slow log that names the slow replica, and the cut of the manual. The dashboard's queries are tested, but it has not been opened in Grafana.
+Not begun: eviction, the audit trail, and a slow log that names the slow replica. The manual is just over its 50,000 words, with the finer rules in READMEs beside their code. It lacks a PostgreSQL sink, a waiting room and a newcomer's trial, and `once.md` stays only because comments name it. The dashboard's queries are tested, but it has not been opened in Grafana.
 
 [Client-side caching](client-caching.md) has had no run beside an on-sale. It [has had a tester](promises-under-faults.md), but not for `REDIRECT`. `INFO` lacks its fields, and `PUBSUB NUMPAT` counts its prefixes. If a gateway goes back to v0.4.1 after the upgrade's finish, which is not supported, a slow connection from two handovers earlier can reach it with a stale cache.
 
