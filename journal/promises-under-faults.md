@@ -43,3 +43,17 @@ Another tester (a model) who had written none of the code did this, on four core
 **By reading.** Tracking gave [a second stale cache](bugs/caches-went-stale.md#client-caching-no-in-an-overload), and trails [a leak](bugs/a-trail-grew-without-limit.md). In the simulator, 50 kinds of write were tried on ten small values, and four on three large ones, near and across partitions. All 290 changes were invalidated but 14, which changed only a stream's consumers and pending entries. Valkey 9.1 sent none for a delivery or an acknowledgement either. The seeded tests of caches passed 25 seeds. Nothing was found in 4f8a91de, c2996136 or 68f338ef, which got no new test.
 
 **Not covered:** either full checker at the on-sale's rate: the independent one had at most 5,500 answers a second. `REDIRECT`. Caches during a beat, or behind a cut, on real processes. Crashes while a pipeline is refused, or with a full trail. Old, full or corrupt disks in the independent load, clocks, level 4, backups, recoveries and the standby. Anything after 75b4340a.
+
+## Again at 3c4037ca
+
+The same loads ran once each on the last commit that changed code, with cores of their own. Whoever ran them had merged that code, and written none of it.
+
+| Load | Faults | Checked | Result |
+|---|---|--:|---|
+| The independent load, for 120 s | 46, of its default kinds | 768,685 answers | Held |
+| `baton-faults run` | Seed 56957523 | 213,728 answers | Held |
+| Caches, twice | Kills, freezes, moves, handovers and six crashes | 17,936 entries | Held |
+| Pops | The same kinds, with one crash | 245,000 elements | Held |
+| The simulator: `gateway`, `sweeps`, `pipelines` and `refills` | Seeds 7000001 to 7000120 | 480 runs | Held |
+
+The standby was in none of these, and neither full checker ran at the on-sale's rate.
