@@ -10,7 +10,7 @@ import (
 // A client that cannot tell whether a write ran may send it again, if the write is numbered. The
 // partition gives out an id, the client numbers its writes 1, 2, 3…, and each outcome is logged in
 // the write's own record. A number that is known gets its first reply, the next one runs, and any
-// other is refused, which keeps the order. docs/once.md has the client's side.
+// other is refused, which keeps the order. front/once/README.md has the client's side.
 //
 // Only OpenID creates an id. If a write could, then a repeat under a forgotten id would look new, and run twice. Every
 // outcome is logged, even an error. Otherwise a delayed first sending could run after the client had been told that the

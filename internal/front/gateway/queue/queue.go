@@ -19,7 +19,7 @@ import (
 )
 
 // When a node fails, nobody can tell which of the requests sent to it have run. A queue sends them
-// all again, and these rules make that safe. docs/once.md has the node's side.
+// all again, and these rules make that safe. front/once/README.md has the node's side.
 //
 // A write gets a number when it is first sent, under an id that the partition gave out. The partition runs each number
 // once and in order, and keeps the reply. An earlier sending may always have run. So a write that was sent twice gets no second
