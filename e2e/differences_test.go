@@ -30,7 +30,7 @@ func TestSettingsAndUsersThatDifferBetweenNodesAreReported(t *testing.T) {
 		{"", "user shop is missing on n2"},
 		{shop + "audit read x\n", "user audit is missing on n0, n1"},
 		{"shop data old-password prefix=a\n", "user shop has different rights or limits on (n0, n1) and (n2)"},
-		{shop + strings.Replace(shop, "old", "new", 1), "user shop has different passwords on (n0, n1) and (n2)"},
+		{strings.Replace(shop, "old", "new", 1), "user shop has different passwords on (n0, n1) and (n2)"},
 		{"shop data old-password prefix=b prefix=a\n"},
 	} {
 		write(odd, step[0])

@@ -21,7 +21,7 @@ var layers = []string{
 	"format platform/host platform/huge platform/invariant platform/poison replica/admit",
 	"cluster/admin cluster/timing front/resp front/script/codegen front/sketch platform/prefetch platform/rank platform/stats storage/record storage/store/arena",
 	"control/detect cluster/partmap front/auth front/once front/script front/trail platform/allowance platform/diskguard platform/loop platform/scheduler storage/blockfile storage/store",
-	"storage/clockfile storage/frame storage/spare storage/timeline",
+	"front/audit storage/clockfile storage/frame storage/spare storage/timeline",
 	"front/rdb",
 	"control/placement front/command cluster/peer storage/history storage/journal storage/scrub",
 	"control/consensus control/finder front/conn front/multi front/news front/pubsub",

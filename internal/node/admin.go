@@ -160,7 +160,7 @@ func (m *member) Census(q agent.Question) *agent.Census {
 		c.Profile = &m.cfg.Profile
 	}
 	s, seen := m.server.Stats(), m.observer.latest.Load()
-	c.Keys, c.Gateways = new(seen.keys), m.server.Gateways()
+	c.Keys, c.Gateways, c.OldPasswords = new(seen.keys), m.server.Gateways(), m.server.OldPasswords()
 	c.Actives, c.RoleChanges, c.NowMs, c.Full = m.actives(), slices.Clone(m.roleChanges), m.ClockMs(now), m.Full()
 	c.Program, c.FolderLevel, c.SharedDigest = new(m.program()), m.folder.Level(), m.sharedSettings().digest
 	c.Databases = m.view.Load().UsedDatabases()

@@ -36,7 +36,7 @@ func (m *member) sharedSettings() *sharedSettings {
 		return s
 	}
 	c := &m.cfg
-	s := &sharedSettings{reload: reload, Shared: agent.Shared{Grants: map[string]string{}, Passwords: map[string]string{}}}
+	s := &sharedSettings{reload: reload, Shared: agent.Shared{Grants: map[string]string{}, Passwords: map[string]string{}, EachPassword: map[string][]string{}}}
 	s.Values = map[string]string{
 		"failure-timeout": c.FailureTimeout.String(), "rebuild-after": c.RebuildAfter.String(),
 		"history-age": c.HistoryAge.String(), "hold-history": strconv.FormatBool(c.HoldHistory),
@@ -47,10 +47,13 @@ func (m *member) sharedSettings() *sharedSettings {
 		for name := range users {
 			shown := admin.KeyName(name)
 			s.Grants[shown], s.Passwords[shown] = users.Tags(name, m.endpoint.Cluster.String())
+			if tags := users.PasswordTags(name, m.endpoint.Cluster.String()); tags != nil {
+				s.EachPassword[shown] = tags
+			}
 		}
 	}
 	digest := fnv.New64a()
-	fmt.Fprintf(digest, "%q", s.Shared) // which sorts the maps
+	fmt.Fprintf(digest, "{%q %q %q}", s.Values, s.Grants, s.Passwords) // which sorts the maps
 	s.digest = digest.Sum64() | 1
 	m.observer.settings = s
 	return s
@@ -63,7 +66,7 @@ type variant struct {
 }
 
 // addDifferences reports the settings that differ between nodes. A user that differs is refused by some, so that makes
-// the cluster unhealthy. It stays settled, so that a rolling restart can go on.
+// the cluster unhealthy, unless it only has a second password on some. It stays settled, so that a rolling restart can go on.
 func (m *member) addDifferences(s *admin.Status, censuses []*agent.Census, userNames bool) {
 	groups := sameSettings(censuses)
 	if len(groups) < 2 {
@@ -80,7 +83,8 @@ func (m *member) addDifferences(s *admin.Status, censuses []*agent.Census, userN
 	if len(variants) < len(groups) {
 		s.Warnings = append(s.Warnings, fmt.Sprintf("the nodes have %d different sets of settings and users, of which %d were compared", len(groups), len(variants)))
 	}
-	problems := differingUsers(variants, userNames)
+	problems, rotations := differingUsers(variants, userNames)
+	s.Warnings = append(s.Warnings, rotations...)
 	s.Problems, s.Healthy = append(s.Problems, problems...), s.Healthy && len(problems) == 0
 }
 
@@ -141,7 +145,7 @@ func differingValues(variants []variant) (lines []string) {
 	return lines
 }
 
-func differingUsers(variants []variant, names bool) (lines []string) {
+func differingUsers(variants []variant, names bool) (lines, rotations []string) {
 	passwords := spreads(variants, func(v variant) map[string]string { return v.Passwords })
 	for name, grants := range spreads(variants, func(v variant) map[string]string { return v.Grants }) {
 		who := "a user"
@@ -153,10 +157,44 @@ func differingUsers(variants []variant, names bool) (lines []string) {
 			lines = append(lines, who+" is missing on "+listNodes(grants[""]))
 		case len(grants) > 1:
 			lines = append(lines, who+" has different rights or limits on "+grants.sides())
+		case len(passwords[name]) > 1 && sharePassword(variants, name):
+			rotations = append(rotations, who+" is changing its password, and is at different steps on "+passwords[name].sides())
 		case len(passwords[name]) > 1:
 			lines = append(lines, who+" has different passwords on "+passwords[name].sides())
 		}
 	}
+	return someUsers(lines), someUsers(rotations)
+}
+
+// sharePassword reports whether a user has a password that every variant takes, as at each step of a rotation.
+func sharePassword(variants []variant, user string) bool {
+	takers := map[string]int{}
+	for _, v := range variants {
+		tags := v.EachPassword[user]
+		if tags == nil {
+			tags = []string{v.Passwords[user]}
+		}
+		for _, tag := range slices.Compact(slices.Clone(tags)) {
+			if takers[tag]++; takers[tag] == len(variants) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func oldPasswords(censuses []*agent.Census) (all admin.OldPasswords) {
+	for _, c := range censuses {
+		for user, hosts := range c.OldPasswords {
+			for _, host := range slices.Sorted(maps.Keys(hosts)) {
+				all.Add(user, host, hosts[host])
+			}
+		}
+	}
+	return all
+}
+
+func someUsers(lines []string) []string {
 	slices.Sort(lines)
 	lines = slices.Compact(lines)
 	if more := len(lines) - mostUsersListed; more > 0 {

@@ -47,6 +47,7 @@ func (m *member) status(keyNames bool) *admin.Status {
 	s.Gateways, s.Keys = gateways(r.Censuses), standingOut(r.Censuses, keyNames)
 	s.Upgrade = s.PlanUpgrade()
 	m.addDifferences(s, r.Censuses, keyNames)
+	s.Warnings = append(s.Warnings, oldPasswords(r.Censuses).Warnings(keyNames)...)
 	return s
 }
 

@@ -63,7 +63,7 @@ func (p *gatewayProcess) receive() error {
 	}
 	p.http = http
 	name, _ := cmp.Or(p.HTTPListen, p.Listen).Split()
-	p.site = web.New(web.Config{Users: p.currentUsers, Hosts: []string{name}, NoStatusPage: true, Version: p.version, Log: p.log})
+	p.site = web.New(web.Config{Users: p.currentUsers, Hosts: []string{name}, NoStatusPage: true, Version: p.version, Log: p.log, Audit: p.audit})
 	if err := p.site.Attach(p.gateway); err != nil {
 		return err
 	}

@@ -62,6 +62,25 @@ func (q *logQueue) Write(text []byte) (int, error) {
 	return len(text), nil
 }
 
+// sheddableOf returns a writer for lines that clients can cause at will. They wait for nothing, and leave half a queue to others.
+func sheddableOf(w io.Writer) io.Writer {
+	if q, ok := w.(*logQueue); ok {
+		return sheddable{q}
+	}
+	return w
+}
+
+type sheddable struct{ *logQueue }
+
+func (q sheddable) Write(text []byte) (int, error) {
+	if len(q.lines) < logQueueLines/2 && q.bytes.Load() < logQueueBytes/2 {
+		q.add(bytes.Clone(text))
+	} else {
+		q.dropped.Add(1)
+	}
+	return len(text), nil
+}
+
 // Flush waits a while for the lines that are queued.
 func (q *logQueue) Flush() { closedWithin(q.add(nil), exitPatience) }
 

@@ -25,3 +25,17 @@ func TestALogThatIsNotReadDropsLinesAndCountsThem(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusalsLeaveRoomInALogThatIsNotRead(t *testing.T) {
+	r, w := io.Pipe()
+	q := (&Common{LogLevel: "info"}).queueLog(w)
+	for range 2 * logQueueLines {
+		fmt.Fprintln(sheddableOf(q), "refused")
+	}
+	fmt.Fprintln(q, "an operator's")
+	for lines := bufio.NewScanner(r); lines.Scan() && lines.Text() != "an operator's"; {
+		if strings.Contains(lines.Text(), "dropped") {
+			t.Fatal("the operator's line was dropped")
+		}
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"example.com/baton/internal/cli/settings"
 	"example.com/baton/internal/cli/web"
 	"example.com/baton/internal/control/agent"
+	"example.com/baton/internal/front/audit"
 	"example.com/baton/internal/node"
 	"example.com/baton/internal/platform/system"
 )
@@ -57,6 +58,8 @@ func run(ctx context.Context, s *Settings, memory *settings.Memory, version stri
 	r := &reloader{settings: s, started: p, memory: memory, host: h, machine: m, log: p.config.Log}
 	r.current.Store(p.credentials)
 	p.config.Users, p.config.Secrets = r.users, r.secrets
+	p.config.Audit = audit.New(r.users, p.config.Log, s.logger(sheddableOf(logTo), p.logLevel).With("node", p.config.Name))
+	defer p.config.Audit.Flush()
 	if err := node.CheckFolder(h, p.config); err != nil {
 		return err
 	}
@@ -123,7 +126,7 @@ func (p *plan) serveHTTP(secured *tls.Config) (*web.Server, error) {
 		return nil, err
 	}
 	name, _ := p.http.advertise.Split()
-	site := web.New(web.Config{Users: p.config.Users, Hosts: []string{name}, Version: p.config.Version, Log: p.config.Log})
+	site := web.New(web.Config{Users: p.config.Users, Hosts: []string{name}, Version: p.config.Version, Log: p.config.Log, Audit: p.config.Audit})
 	go site.Serve(l, secured) //nolint:errcheck // it retries failed accepts, and ends when closed
 	return site, nil
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/front/audit"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/platform/system"
 )
@@ -61,6 +62,7 @@ type Config struct {
 	NoStatusPage bool
 	Version      string
 	Log          *slog.Logger
+	Audit        *audit.Log
 }
 
 // Server serves the HTTP port. It starts before its node, so that a long load
@@ -85,6 +87,9 @@ func New(config Config) *Server {
 	})
 	build.Set(1)
 	s.metrics.MustRegister(build, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	if config.Audit != nil {
+		s.metrics.MustRegister(auditCollector(config.Audit))
+	}
 	s.seats.most = min(maxConnections, system.MaxStrangers())
 	s.http = &http.Server{
 		Handler:           s.routes(),
@@ -183,18 +188,39 @@ func (s *Server) require(anyOf auth.Rights, next http.Handler) http.Handler {
 			w.Header().Set("WWW-Authenticate", `Basic realm="Baton", charset="UTF-8"`)
 			http.Error(w, "a user and password are needed", http.StatusUnauthorized)
 		case grant.Rights&anyOf == 0:
+			s.note(r, audit.Refusal, "command")
 			http.Error(w, "this needs the admin right", http.StatusForbidden)
 		case grant.Limits != nil:
+			s.note(r, audit.Refusal, "command")
 			http.Error(w, "this shows everyone's figures, so it needs a user without limits", http.StatusForbidden)
 		default:
+			if s.config.Audit.IsOld(loginOf(r)) {
+				s.note(r, audit.OldPassword, "")
+			}
+			if anyOf == auth.Admin {
+				s.note(r, audit.Routine, "")
+			}
 			s.seats.serveUser(next, w, r)
 		}
 	})
 }
 
 func (s *Server) grant(r *http.Request) (grant auth.Grant, slowed bool) {
-	user, password, _ := r.BasicAuth()
-	return s.guard.Check(s.config.Users(), r.RemoteAddr, cmp.Or(user, auth.DefaultUser), password, time.Since(s.began))
+	user, password := loginOf(r)
+	grant, slowed = s.guard.Check(s.config.Users(), r.RemoteAddr, user, password, time.Since(s.began))
+	switch _, _, tried := r.BasicAuth(); {
+	case !tried: // as a browser does not, at first
+	case slowed:
+		s.note(r, audit.FailedLogin, audit.TooManyGuesses)
+	case grant.Rights == 0:
+		s.note(r, audit.FailedLogin, "")
+	}
+	return grant, slowed
+}
+
+func loginOf(r *http.Request) (user, password string) {
+	user, password, _ = r.BasicAuth()
+	return cmp.Or(user, auth.DefaultUser), password
 }
 
 // rebound reports a request for an open node under a stranger's name. Any web

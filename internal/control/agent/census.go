@@ -43,13 +43,14 @@ type Census struct {
 	NowMs        int64
 	Full         admit.Shortage
 	Log          record.FailoverLog
-	Totals       *admin.Totals   `cbor:",omitempty"`
-	Past         []admin.Moment  `cbor:",omitempty"`
-	Gateways     []admin.Gateway `cbor:",omitempty"`
-	Program      *admin.Program  `cbor:",omitempty"`
-	FolderLevel  format.Level    `cbor:",omitempty"`
-	Shared       *Shared         `cbor:",omitempty"`
-	SharedDigest uint64          `cbor:",omitempty"`
+	Totals       *admin.Totals      `cbor:",omitempty"`
+	Past         []admin.Moment     `cbor:",omitempty"`
+	Gateways     []admin.Gateway    `cbor:",omitempty"`
+	Program      *admin.Program     `cbor:",omitempty"`
+	FolderLevel  format.Level       `cbor:",omitempty"`
+	Shared       *Shared            `cbor:",omitempty"`
+	SharedDigest uint64             `cbor:",omitempty"`
+	OldPasswords admin.OldPasswords `cbor:",omitempty"`
 	// Profile is set while there is no controller, since the map cannot then follow a node to a new address.
 	Profile *partmap.Profile `cbor:",omitempty"`
 	// Keys is set only in the first census of a Response, and covers them all. So each voter passes on just the highest.

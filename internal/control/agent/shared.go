@@ -5,4 +5,6 @@ type Shared struct {
 	Values map[string]string // by setting
 	// Grants and Passwords are by user, as auth.Users.Tags gives them.
 	Grants, Passwords map[string]string
+	// EachPassword has auth.Users.PasswordTags, for the users that have several.
+	EachPassword map[string][]string `cbor:",omitempty"`
 }

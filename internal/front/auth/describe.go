@@ -26,6 +26,16 @@ func (u Users) Tags(name, salt string) (grant, passwords string) {
 	return tag(salt+name, grants), tag(salt+name, digests)
 }
 
+// PasswordTags returns what Tags would give for each of a user's passwords alone, if it has several.
+func (u Users) PasswordTags(name, salt string) (tags []string) {
+	if digests := u[name].digests; len(digests) > 1 {
+		for _, digest := range digests {
+			tags = append(tags, tag(salt+name, []string{string(digest[:])}))
+		}
+	}
+	return tags
+}
+
 func tag(salt string, set []string) string {
 	slices.Sort(set)
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q", salt, slices.Compact(set)))

@@ -66,6 +66,22 @@ func (u Users) Accepts(name string, p Proof) bool {
 	return u.Open() || slices.Contains(u[name].digests, [sha256.Size]byte(p))
 }
 
+// Rotating reports whether any user has two passwords.
+func (u Users) Rotating() bool {
+	for _, known := range u {
+		if len(known.digests) == maxPasswords {
+			return true
+		}
+	}
+	return false
+}
+
+// IsOld reports whether a password is the first of a user's two, which a rotation is to remove.
+func (u Users) IsOld(name, password string) bool {
+	digests := u[name].digests
+	return len(digests) == maxPasswords && digests[0] != digests[1] && Proof(digests[0]) == ProofOf(password)
+}
+
 // SetPassword gives the default user every right, and a password or two.
 func (u Users) SetPassword(passwords ...string) error {
 	if _, ok := u[DefaultUser]; ok {

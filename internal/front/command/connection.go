@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"example.com/baton/internal/front/audit"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/resp"
 )
@@ -61,14 +62,19 @@ func (c *Call) logIn(user, password string) bool {
 	}
 	grant, slowed := c.Server.Authenticate(c.Client.Addr, user, password)
 	if slowed {
+		c.noteFailedLogin(user, audit.TooManyGuesses)
 		return c.fail("ERR too many wrong passwords from this address; try again in a second")
 	}
 	if grant.Rights == 0 {
+		c.noteFailedLogin(user, "")
 		return c.fail("WRONGPASS invalid username-password pair or user is disabled.")
 	}
 	c.Client.setGrant(grant)
 	c.Client.password.Store(&password)
 	c.Client.relabel(func(l *Labels) { l.User, l.LoggedIn = user, true })
+	if c.Client.HasOldPassword(c.Server.Audit()) {
+		c.Note(audit.Event{Kind: audit.OldPassword})
+	}
 	return true
 }
 
@@ -185,11 +191,15 @@ func (c *Call) describeClients(clients []*Client) {
 	var text strings.Builder
 	now := c.Server.NowMs()
 	for _, cl := range clients {
-		l := cl.Labels()
-		fmt.Fprintf(&text, "id=%d addr=%s laddr=%s name=%s age=%d db=%d user=%s resp=%d lib-name=%s lib-ver=%s\n",
-			cl.ID, cl.Addr, cl.LocalAddr, l.Name, (now-cl.CreatedMs)/1000, l.Database, l.User, l.Proto, l.LibName, l.LibVersion)
+		text.WriteString(cl.describe(now) + "\n")
 	}
 	c.Out.Verbatim(text.String())
+}
+
+func (cl *Client) describe(nowMs int64) string {
+	l := cl.Labels()
+	return fmt.Sprintf("id=%d addr=%s laddr=%s name=%s age=%d db=%d user=%s resp=%d lib-name=%s lib-ver=%s",
+		cl.ID, cl.Addr, cl.LocalAddr, l.Name, (nowMs-cl.CreatedMs)/1000, l.Database, l.User, l.Proto, l.LibName, l.LibVersion)
 }
 
 func clientList(c *Call) {
@@ -199,6 +209,8 @@ func clientList(c *Call) {
 	}
 	switch args := c.Args[2:]; {
 	case len(args) == 0:
+	case len(args) == 1 && Is(args[0], "oldpassword"):
+		clients = slices.DeleteFunc(clients, func(cl *Client) bool { return !cl.HasOldPassword(c.Server.Audit()) })
 	case len(args) == 2 && Is(args[0], "type"):
 		matches, ok := c.clientType(args[1])
 		if !ok {

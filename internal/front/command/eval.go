@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 
+	"example.com/baton/internal/front/audit"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/front/script"
 	"example.com/baton/internal/storage/record"
@@ -147,6 +148,9 @@ func RunScript(c *Call, b Budget) error {
 	if err == nil && host.wrote && saysNotApplied(c.Out.Buf[start:]) {
 		c.Out.Buf = slices.Insert(c.Out.Buf, start+1, []byte("ERR ")...)
 	}
+	if host.refused != nil && err == nil {
+		c.Note(*host.refused)
+	}
 	c.HandedOver, c.TookOut, *host = host.call.HandedOver, c.TookOut || host.call.TookOut, scriptHost{}
 	hosts.Put(host)
 	return err
@@ -175,6 +179,7 @@ type scriptHost struct {
 	// so one that deletes a hold can also count the freed seat.
 	outOfMemory bool
 	outOfDisk   string
+	refused     *audit.Event // its first, which is noted only if the script ends
 }
 
 func (h *scriptHost) Random() uint64 { return h.call.Server.Random() }
@@ -262,7 +267,10 @@ func (h *scriptHost) admit(args [][]byte) (*Spec, string) {
 	case slot >= 0 && h.slot < 0:
 		return nil, "ERR Script attempted to access a key but declared none: pass a key of the same slot in KEYS"
 	}
-	return s, h.call.Client.permit(s, args)
+	if errText = cl.permit(s, args); errText != "" && h.refused == nil && strings.HasPrefix(errText, "NOPERM") {
+		h.refused = new(cl.refusal(s, args, errText, InScript))
+	}
+	return s, errText
 }
 
 func (c *Call) scripts() script.View { return c.Client.Scripts(c.Server.Scripts()) }

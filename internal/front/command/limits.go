@@ -64,8 +64,10 @@ func (cl *Client) NoDatabase(database int) string {
 
 // NoDatabase is the error for a database that a user may not use.
 func NoDatabase(user string, database int) string {
-	return fmt.Sprintf("NOPERM User %s has no permissions to use database %d", user, database)
+	return fmt.Sprint("NOPERM User ", user, noDatabaseWords, database)
 }
+
+const noDatabaseWords = " has no permissions to use database "
 
 // FilterRefusal is the error for a stream whose prefixes could show keys outside its user's, or "".
 func FilterRefusal(user string, limits *auth.Limits, prefixes [][]byte) string {

@@ -5,6 +5,7 @@ import (
 
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/front/audit"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/script"
 )
@@ -29,7 +30,8 @@ type Server interface {
 	Random() uint64
 	Info() Info
 
-	// Embedding Caches supplies these three.
+	// Embedding Caches supplies these four.
+	Audit() *audit.Log
 	SlowLog() *SlowLog
 	Scripts() *script.Cache
 	Topology() *Topology
@@ -40,7 +42,11 @@ type Caches struct {
 	scripts  script.Cache
 	topology Topology
 	slowLog  SlowLog
+	AuditLog *audit.Log
 }
+
+// Audit returns the audit log, which may be nil.
+func (c *Caches) Audit() *audit.Log { return c.AuditLog }
 
 // Scripts returns the compiled scripts.
 func (c *Caches) Scripts() *script.Cache { return &c.scripts }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"strings"
 
+	"example.com/baton/internal/front/audit"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/storage/store"
@@ -39,6 +40,9 @@ type Spec struct {
 	Removes   bool // frees what it takes out of its keys, and does not hand that over
 	NoScript  bool
 	NoMulti   bool
+
+	audited  audit.Kind // 0 unless it is an operator's
+	detailAt uint8
 
 	// Run writes exactly one reply. If that is an error, it has changed nothing.
 	Run func(*Call)

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"example.com/baton/internal/front/audit"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/storage/record"
 )
@@ -209,7 +210,7 @@ func table() []group {
 			scripted("EVALSHA_RO sha1", false, "Runs a cached script that may not write."),
 			container("SCRIPT", "Manages this node's cache of scripts.",
 				local("EXISTS sha1 [sha1 ...]", -3, scriptExists, "Says which scripts are cached.").needs(auth.Read).toAllNodes("agg_logical_and"),
-				local("FLUSH [ASYNC | SYNC]", -2, scriptFlush, "Empties the cache.").needs(auth.Data).toAllNodes("all_succeeded"),
+				local("FLUSH [ASYNC | SYNC]", -2, scriptFlush, "Empties the cache.").needs(auth.Data).toAllNodes("all_succeeded").audit(audit.Operation, 0),
 				local("LOAD script", 3, scriptLoad, "Caches a script and returns its SHA-1.").sized(bySource).needs(auth.Read).toAllNodes("all_succeeded"),
 			),
 		}},
@@ -222,8 +223,8 @@ func table() []group {
 				local("GETREDIR", 2, clientGetRedir, "Returns the id to which this connection's invalidations go."),
 				local("ID", 2, clientID, "Returns this connection's id."),
 				local("INFO", 2, clientInfo, "Describes this connection."),
-				local("KILL address | [ID id] [TYPE type] [USER user] [ADDR address] [LADDR address] [SKIPME YES | NO]", -3, clientKill, "Closes connections.").needs(auth.Admin),
-				local("LIST [TYPE type | ID id ...]", -2, clientList, "Describes this node's connections. Without the admin right, only the user's own."),
+				local("KILL address | [ID id] [TYPE type] [USER user] [ADDR address] [LADDR address] [SKIPME YES | NO]", -3, clientKill, "Closes connections.").needs(auth.Admin).audit(audit.Operation, 2),
+				local("LIST [TYPE type | ID id ... | OLDPASSWORD]", -2, clientList, "Describes this node's connections. Without the admin right, only the user's own."),
 				session("MAINT_NOTIFICATIONS ON | OFF [option value ...]", -3, "Pushes SMIGRATED when a node is failed over.").outsideMulti(),
 				local("NO-EVICT ON | OFF", 3, clientSwitch, "Does nothing, since nothing is evicted."),
 				local("NO-TOUCH ON | OFF", 3, clientSwitch, "Does nothing, since access times are not kept."),
@@ -256,17 +257,18 @@ func table() []group {
 			local("READWRITE", 1, replyOK, "Does nothing."),
 		}},
 		{"server", "Server", []*Spec{
-			container("ACL", "Describes the user.",
+			container("ACL", "Describes users.",
+				local("LOG [count | RESET]", -2, aclLog, "Returns the latest failed logins and refused commands.").needs(auth.Admin),
 				local("WHOAMI", 2, aclWhoAmI, "Returns this connection's user."),
 			),
 			container("BATON", "Serves the baton program.",
 				session("ADMIN request", 3, "Runs an operator's request, with the rights that it needs.").outsideMulti(),
-				session("BACKUP argument [argument ...]", -3, "Reads data for baton backup.").needs(auth.Admin).outsideMulti(),
+				session("BACKUP argument [argument ...]", -3, "Reads data for baton backup.").needs(auth.Admin).outsideMulti().audit(audit.Routine, 0),
 				session("CONFINE rights [limit ...]", -3, "Keeps a gateway's link within what that gateway grants its user.").outsideMulti(),
 				session("GATEWAY report", 3, "Takes a gateway's report of itself, and returns the cluster's totals.").outsideMulti(),
 				local("LEVEL", 2, batonLevel, "Returns the cluster's format level, even before a login.").beforeAuth(),
-				session("LOAD argument [argument ...]", -3, "Writes data for baton restore and baton standby.").needs(auth.Admin).outsideMulti(),
-				session("PAUSE id milliseconds", 4, "Holds writes back, while baton backup marks its moment.").needs(auth.Admin).outsideMulti(),
+				session("LOAD argument [argument ...]", -3, "Writes data for baton restore and baton standby.").needs(auth.Admin).outsideMulti().audit(audit.Routine, 0),
+				session("PAUSE id milliseconds", 4, "Holds writes back, while baton backup marks its moment.").needs(auth.Admin).outsideMulti().audit(audit.Routine, 0),
 				session("RESUME id", 3, "Ends that pause.").needs(auth.Admin).outsideMulti(),
 				session("SWEEP partition command [argument ...]", -4, "Runs a whole-node command on one partition, with the rights that it needs.").outsideMulti(),
 			),
@@ -282,9 +284,9 @@ func table() []group {
 				local("SET notify-keyspace-events classes", -4, configSet, "Does nothing: key events are always on."),
 			),
 			sweeps("DBSIZE", 1, dbSize, "Counts this node's keys.").toAllNodes("agg_sum").perDatabase(keysToCount),
-			sweeps("FLUSHALL [ASYNC | SYNC]", -1, flushAll, "Deletes this node's keys of database 0, those of partitions that have ever moved, and all of the other databases, a partition at a time.").needs(auth.Admin).writes().toAllNodes("all_succeeded"),
+			sweeps("FLUSHALL [ASYNC | SYNC]", -1, flushAll, "Deletes this node's keys of database 0, those of partitions that have ever moved, and all of the other databases, a partition at a time.").needs(auth.Admin).writes().toAllNodes("all_succeeded").audit(audit.Operation, 0),
 			sweeps("FLUSHDB [ASYNC | SYNC]", -1, flush, "Deletes the same keys of database 0 as FLUSHALL, or all of another. That needs no admin right.").
-				needs(auth.Admin).writes().toAllNodes("all_succeeded").perDatabase(nil),
+				needs(auth.Admin).writes().toAllNodes("all_succeeded").perDatabase(nil).audit(audit.Operation, 0),
 			local("INFO [section ...]", -1, info, "Returns this node's figures."),
 			container("MEMORY", "Describes the memory in use.",
 				reads("USAGE key [SAMPLES count]", -3, memoryUsage, "Estimates the bytes that a key takes in one copy.").keysAt(2, 2, 1),
@@ -293,7 +295,7 @@ func table() []group {
 			container("SLOWLOG", "Keeps this node's latest slow commands.",
 				local("GET [count] [WHY]", -2, slowLogGet, "Returns the latest slow commands, newest first.").needs(auth.Admin),
 				local("LEN", 2, slowLogLen, "Counts the slow commands that are kept."),
-				local("RESET", 2, slowLogReset, "Forgets the slow commands.").needs(auth.Admin),
+				local("RESET", 2, slowLogReset, "Forgets the slow commands.").needs(auth.Admin).audit(audit.Operation, 0),
 			),
 			local("TIME", 1, timeNow, "Returns the clock that deadlines use.").inScripts(),
 		}},
@@ -322,8 +324,8 @@ func table() []group {
 			streams("CHANGES.CLOSE partition", 2, "Closes a stream."),
 			streams("CHANGES.COMMIT partition name token branch seq [INITIAL]", -6, "Stores a named consumer's position."),
 			streams("CHANGES.CONSUME name cursor [option ...]", -3, "Acknowledges a named consumer's last batch and returns its next. Only a gateway serves it."),
-			streams("CHANGES.FORGET partition name", 3, "Removes a named consumer."),
-			streams("CHANGES.FORGETLOST partition", 2, "Gives up the named consumers that a restore or a recovery has lost."),
+			streams("CHANGES.FORGET partition name", 3, "Removes a named consumer.").audit(audit.Routine, 2),
+			streams("CHANGES.FORGETLOST partition", 2, "Gives up the named consumers that a restore or a recovery has lost.").audit(audit.Routine, 0),
 			streams("CHANGES.INFO", 1, "Returns the history id and the number of partitions."),
 			streams("CHANGES.LOG partition", 2, "Returns a partition's failover log."),
 			streams("CHANGES.MEMBERS name member milliseconds [CONNECTED] [PARTITION p]", -4, "Returns a named consumer's live processes."),

@@ -163,6 +163,8 @@ func clientTracking(c *Call) {
 		why = c.Tracker.Track(&t)
 	}
 	if why != "" {
+		spec, _ := Lookup(c.Args)
+		c.NoteRefusal(spec, nil, why, AtTop)
 		c.fail(why)
 		return
 	}

@@ -112,7 +112,7 @@ func (s *Ear) subscribe(args [][]byte) bool {
 		s.x.Out.Error("ERR a connection that listens cannot subscribe")
 		return true
 	}
-	p.subscriber.Ask(topics.ChangeOf(spec, args, s.x.Client))
+	p.subscriber.Ask(topics.ChangeOf(spec, args, &s.x.Call))
 	p.awaited = true
 	s.x.ContinueWith(func() bool { return !p.awaited })
 	return true

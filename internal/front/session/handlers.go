@@ -94,7 +94,8 @@ func (s *session) batonAdmin(args [][]byte) bool {
 		s.Out.Error("ERR " + err.Error())
 		return true
 	}
-	if looks := q.Op == admin.OpNode || q.Op == admin.OpStatus || q.Op == admin.OpLog || q.Op == admin.OpPast; !looks && s.Client.Rights&auth.Admin == 0 {
+	looks := q.Op == admin.OpNode || q.Op == admin.OpStatus || q.Op == admin.OpLog || q.Op == admin.OpPast
+	if !looks && s.Client.Rights&auth.Admin == 0 {
 		s.Out.Error("NOPERM this operation needs the admin right")
 		return true
 	}
@@ -106,6 +107,9 @@ func (s *session) batonAdmin(args [][]byte) bool {
 	const statusRowBytes = 512 // as it is encoded, and then copied
 	if m := s.Env.Map(); q.Op == admin.OpStatus && m != nil && !s.Working.Ask(statusRowBytes*(len(m.Entries)+4*len(m.Nodes))) {
 		return false
+	}
+	if !looks {
+		s.noteAdmin(q)
 	}
 	q.KeyNames, q.ToolLevel = s.Client.Rights&auth.Admin != 0, max(q.ToolLevel, format.Level3)
 	s.Offload(s.Host.Go, func(out *resp.Writer) func() {

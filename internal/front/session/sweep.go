@@ -132,6 +132,7 @@ func (s *session) batonSweep(args [][]byte) bool {
 		s.Out.Error(w.Why)
 		return true
 	}
+	s.Call.NotePart(spec)
 	s.Call.Args = w.Rest
 	return s.sweep(spec, int(p))
 }

@@ -63,6 +63,7 @@ func (tr *track) addStep(j *exec.Job, args [][]byte) (why string) {
 	st := exec.Step{Spec: spec, Args: args}
 	switch why = tr.admit(spec, args); {
 	case why != "":
+		tr.Call.NoteRefusal(spec, args, why, command.ContextOf(j.Exec))
 	case tr.header.Verb == once.Post:
 		if !spec.Publishes() || j.Exec {
 			why = errNotTagged
@@ -74,6 +75,7 @@ func (tr *track) addStep(j *exec.Job, args [][]byte) (why string) {
 			st.BadKeys, why = why, ""
 		}
 	case spec.Scope == command.Sweep && !j.Exec && tr.header.Verb != once.Peek && spec.Write == (tr.header.Verb == once.Write):
+		tr.Call.NotePart(spec)
 	case spec.Scope == command.Local && !spec.NoScript && !tr.Client.Leaves(args):
 	case spec.Name == "unwatch" && j.Exec, spec.Waits() && !j.Exec:
 	default:

@@ -6,6 +6,7 @@ import (
 
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/format"
+	"example.com/baton/internal/front/audit"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/gateway/moving"
 	"example.com/baton/internal/front/resp"
@@ -91,6 +92,7 @@ type Config struct {
 	Version   string
 	ProcessID int
 	Log       *slog.Logger
+	Audit     *audit.Log
 }
 
 func (c *Config) fillDefaults() {

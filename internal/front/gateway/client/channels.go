@@ -43,7 +43,7 @@ func (c *client) performOnChannels(st *step) {
 			c.subscriber = &topics.Subscriber{Mailbox: c.worker.Hall.Office.NewMailbox(c.task)}
 		}
 		c.subscriber.Nodes, c.busy = &c.account.Nodes, true // which can change only while it has no topics
-		c.subscriber.Start(topics.ChangeOf(st.spec, st.args, c.state))
+		c.subscriber.Start(topics.ChangeOf(st.spec, st.args, &c.call))
 	}
 }
 

@@ -27,6 +27,7 @@ func (c *client) consume(st *step) {
 	for _, arg := range st.args {
 		call.Args = append(call.Args, bytes.Clone(arg))
 	}
+	spec := st.spec
 	consumer, reply := c.consumer, &resp.Writer{Proto: c.out.Proto}
 	c.busy, call.Flush = true, func() bool { return c.sendPart(reply) }
 	w.Host.Go(func() {
@@ -34,6 +35,7 @@ func (c *client) consume(st *step) {
 		w.Do(func() {
 			if c.busy, c.out.MidReply = false, false; !c.Closed() {
 				start := len(c.out.Buf)
+				c.call.NoteReply(spec, reply.Buf)
 				c.out.Raw(reply.Buf)
 				c.keepInOrder(start)
 				c.task.Post()

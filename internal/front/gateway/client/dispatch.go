@@ -85,6 +85,7 @@ func (c *client) dispatch(args [][]byte, text []byte) (started bool) {
 		c.countCall(spec)
 		c.performOnTrail(&st)
 	} else {
+		c.call.NoteRefusal(spec, args, why, command.ContextOf(c.multi.Open()))
 		c.reject(args, why)
 	}
 	c.endWait()
@@ -221,10 +222,12 @@ func (c *client) route(st *step) {
 	case c.compiled && c.compileErr != nil:
 		c.out.Error("ERR " + c.compileErr.Error())
 	case spec.Scope == command.Local && spec.Name != "time": // which is the cluster's, so that all clients share a clock
+		c.call.NoteStart(spec, st.args)
 		if spec.Run(&c.call); spec.NoAuth {
 			c.noteLogin()
 		}
 	case spec.Scope == command.Sweep:
+		c.call.NoteStart(spec, st.args)
 		c.sweep(st)
 	case spec.Scope == command.Session && handlers[spec.Name] != nil:
 		handlers[spec.Name](c, new(*st)) // a copy, or every command's step would be on the heap

@@ -3,6 +3,7 @@ package client
 import (
 	"time"
 
+	auditlog "example.com/baton/internal/front/audit"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/gateway/link"
 	"example.com/baton/internal/front/gateway/queue"
@@ -19,6 +20,8 @@ func (w *Worker) HearFigures(from *link.Link, text []byte) error { return w.repo
 func (w *Worker) Tally() *command.Tally { return &w.tally }
 
 func (p *port) SlowLog() *command.SlowLog { return &p.hall.Board.SlowLog }
+
+func (p *port) Audit() *auditlog.Log { return p.hall.Config.Audit }
 
 func (p *port) Info() command.Info {
 	s := p.hall.Stats()

@@ -170,8 +170,9 @@ func (c *client) Answer(r *queue.Request, reply []byte) {
 	if r.Pop != nil {
 		reply = r.Pop.WriteAnswered(reply)
 	}
-	if bytes.HasPrefix(reply, []byte("-")) && r.Spec.Name == "exec" {
-		c.failed = true
+	if bytes.HasPrefix(reply, []byte("-")) {
+		c.failed = c.failed || r.Spec.Name == "exec"
+		c.call.NoteReply(r.Spec, reply)
 	}
 	if r == c.head && r.Next == nil && c.isLoneOutage(r.Spec, reply, 0) {
 		reply = append([]byte("-"+command.LoneOutage), reply[1:]...)

@@ -99,6 +99,21 @@ func (a *Nodes) DismissIfOutdated() {
 	}
 }
 
+// HangUpIfOld closes the idle links of an old password that no client has, so that status no longer lists the gateway as its user.
+func (a *Nodes) HangUpIfOld() {
+	if a.Clients > 0 || !a.Config.Users().IsOld(a.User, a.Password) {
+		return
+	}
+	for _, l := range slices.Clone(a.Links) {
+		if l.Socket != nil && l.Flying+l.Waiters == 0 {
+			l.trouble = errOldPassword // which needs no warning
+			l.fail(errOldPassword)
+		}
+	}
+}
+
+var errOldPassword = errors.New("no client had this password any more")
+
 // dismiss drains the clients of a login whose password has been removed.
 func (a *Nodes) dismiss() {
 	if a.Dismissed {

@@ -100,7 +100,7 @@ func (r *Reporter) report() {
 		}
 	}
 	for _, a := range r.accounts() {
-		if a.Clients > 0 && a.Limited() {
+		if a.HangUpIfOld(); a.Clients > 0 && a.Limited() {
 			r.askForCounts(a)
 		}
 	}

@@ -89,8 +89,9 @@ type Change struct {
 	proto  int
 }
 
-// ChangeOf reads such a command.
-func ChangeOf(spec *command.Spec, args [][]byte, cl *command.Client) Change {
+// ChangeOf reads such a command, and tells the audit log if it is bound to be refused.
+func ChangeOf(spec *command.Spec, args [][]byte, call *command.Call) Change {
+	cl := call.Client
 	c := Change{name: spec.Name, Ends: strings.HasSuffix(spec.Name, "unsubscribe"), User: cl.Labels().User, limits: cl.Limits, proto: cl.Labels().Proto}
 	switch spec.Name {
 	case "psubscribe", "punsubscribe":
@@ -100,6 +101,11 @@ func ChangeOf(spec *command.Spec, args [][]byte, cl *command.Client) Change {
 	}
 	for _, name := range args[1:] {
 		c.topics = append(c.topics, pubsub.Topic{Kind: c.kind, Name: string(name)})
+	}
+	if cl.Limits != nil && !c.Ends {
+		if at := slices.IndexFunc(c.topics, func(t pubsub.Topic) bool { return t.Refusal(cl.Limits) == command.ErrTextNoChannel }); at >= 0 {
+			call.NoteRefusal(spec, args[at:], command.ErrTextNoChannel, command.AtTop)
+		}
 	}
 	return c
 }
