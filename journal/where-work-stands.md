@@ -4,7 +4,6 @@ Delete each line when it is done.
 
 ## Losses and wrong answers, which come before more speed work
 
-- After two old disks, the third node can [drop the last one or two writes](bugs/open-last-writes-dropped-after-a-restart.md). A patch mends that, but makes orphans at plain power cuts. Measure how often, and choose.
 - A script or pop that gets `UNKNOWN` loses its element, and an import drops `IDMP` ids. Both are stated as limits.
 - The order of messages that broke once with rarer ticks was not found again in 2,250 seeds.
 

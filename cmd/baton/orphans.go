@@ -21,7 +21,10 @@ as a file in its folder. Give this command those folders or files. It lists the
 copies, or prints what they hold in the lines of baton follow.
 
 A node that was removed or replaced cannot return. Stop it, and give --compare
-with its folder: the cluster is then asked which of its changes it lacks.`,
+with its folder: the cluster is then asked which of its changes it lacks.
+
+A power cut can leave tails, which are the writes that were under way. Read them
+with --tails if nodes started on old disks: they may then have been acknowledged.`,
 		Example: `  baton orphans /var/lib/baton
   baton orphans /var/lib/baton --changes --json
   baton orphans /var/lib/baton --compare --addr db1:7000`,
@@ -31,7 +34,10 @@ with its folder: the cluster is then asked which of its changes it lacks.`,
 	keys := cmd.Flags().Bool("keys", false, "print all the keys of each copy")
 	asJSON := cmd.Flags().Bool("json", false, "print them as JSON lines; by itself it means --changes")
 	compare := cmd.Flags().Bool("compare", false, "first compare these stopped nodes' folders with the cluster, and set aside what it lacks")
+	tails := cmd.Flags().Bool("tails", false, "read the folders' tails instead")
 	cmd.MarkFlagsMutuallyExclusive("changes", "keys")
+	cmd.MarkFlagsMutuallyExclusive("tails", "keys")
+	cmd.MarkFlagsMutuallyExclusive("tails", "compare")
 	conn := addConnectionFlags(cmd.Flags())
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		if *compare {
@@ -39,7 +45,7 @@ with its folder: the cluster is then asked which of its changes it lacks.`,
 				return err
 			}
 		}
-		files, err := orphans.Find(paths)
+		files, err := orphans.Find(paths, *tails)
 		if err != nil {
 			return err
 		}
@@ -53,7 +59,10 @@ with its folder: the cluster is then asked which of its changes it lacks.`,
 		case *changes || *asJSON:
 			return orphans.Print(cmd.OutOrStdout(), files, (*orphans.File).Changes, format)
 		}
-		return orphans.List(cmd.OutOrStdout(), files)
+		if err := orphans.List(cmd.OutOrStdout(), files); err != nil || *tails {
+			return err
+		}
+		return orphans.MentionTails(cmd.OutOrStdout(), paths)
 	}
 	return cmd
 }

@@ -3,8 +3,7 @@
 **Found by** reading the promises, which assume it away. [Floors](../floors.md) have since narrowed it to the last few seconds' writes, and to old disks on most voters. The argument below holds only for those: `TestKnownIssueTwoDisksFromAMomentAgoPassForCurrentOnes`.
 
 **How it shows.** A set's three nodes stop. Two start from earlier images, and the partition serves without the later writes, and without an operator.
-If the third comes back, it [sets them aside](old-disks-erased-the-current-one.md), and status says so. That takes one lost write which its disk knows to be saved, as it learns from the next, or the one after that: a [pile](../piles.md) does not see the sync of a record from before its row was opened.
-So two lost writes can be dropped unseen, where before piles only one could (`TestKnownIssueTheLastCurrentDiskDropsTwoLostWrites`). A row might keep the log's last frame, and count that record as synced with it. That was not tried.
+If the third comes back, it [sets them aside](old-disks-erased-the-current-one.md), and status says so. That takes one lost write which its disk knows to be saved, as it learns from the next, or the one after that: a [pile](../piles.md) does not see the sync of a record from before its row was opened. Fewer are kept as [a tail](last-writes-dropped-after-a-restart.md).
 
 **Why it stays.** Take two runs. In one the power fails at the moment of the images, and the third node never returns. In the other, writes follow, and then the images are put back. No write touches the map, so every running node has the same bytes in both. P6 requires service in the first, and so there is service in the second.
 The same holds for a majority of the voters and their map.

@@ -74,6 +74,9 @@ func (f *File) changesAfter(at record.Seq, yield func(*changes.Event) error) (re
 
 // Keys yields the whole copy: a snapshot, and the changes that follow it.
 func (f *File) Keys(yield func(*changes.Event) error) error {
+	if f.Tail {
+		return fmt.Errorf("%s: a tail has only changes, and no keys", f.Path)
+	}
 	mark := func(kind changes.Kind) error { return yield(f.event(kind, f.Base.Point)) }
 	if err := mark(changes.KindSnapshotBegin); err != nil {
 		return err

@@ -57,7 +57,7 @@ func TestEveryChangeThatAnyMemberHasIsPrintedOnce(t *testing.T) {
 				return true
 			}))
 		}
-		files, err := Find(dirs)
+		files, err := Find(dirs, false)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -72,5 +72,25 @@ func TestEveryChangeThatAnyMemberHasIsPrintedOnce(t *testing.T) {
 		if want := slices.Sorted(maps.Keys(held)); !slices.Equal(printed, want) || (err == nil) != (len(held) == len(givenUp)) {
 			t.Fatalf("seed %d: of %d changes the files have %q, and it printed %q: %v", seed, len(givenUp), want, printed, err)
 		}
+	}
+}
+
+func TestATailIsReadOnlyOnRequest(t *testing.T) {
+	o := &history.Orphan{Tail: true, Partitions: 1, Kept: 1, Last: record.Point{Index: 4, Seq: 2}, Branches: record.FailoverLog{{ID: 1, Index: 1}}}
+	dirs := []string{setAside(t, o, func(string) bool { return true })}
+	if files, err := Find(dirs, false); err != nil || len(files) > 0 {
+		t.Errorf("it is among %d orphans: %v", len(files), err)
+	}
+	files, err := Find(dirs, true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	printed := 0
+	count := func(line []byte, _ *changes.Event, _ *changes.Change) []byte { printed++; return line }
+	if err := Print(io.Discard, files, (*File).Changes, count); err != nil || printed != 1 {
+		t.Errorf("%d changes were printed: %v", printed, err)
+	}
+	if err := Print(io.Discard, files, (*File).Keys, count); err == nil {
+		t.Error("it passed for a whole copy")
 	}
 }

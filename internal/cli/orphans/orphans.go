@@ -47,9 +47,13 @@ func read(path string, use func(*history.OrphanReader) error) error {
 }
 
 // Find returns the orphans among some files and in some folders, in order of partition. The members of a set each keep
-// one, so it leaves out any whose changes another stands for.
-func Find(paths []string) ([]*File, error) {
-	paths, err := expand(paths)
+// one, so it leaves out any whose changes another stands for. With tails, it takes those from the folders instead.
+func Find(paths []string, tails bool) ([]*File, error) {
+	wanted := history.IsOrphan
+	if tails {
+		wanted = history.IsTail
+	}
+	paths, err := expand(paths, wanted)
 	if err != nil {
 		return nil, err
 	}
@@ -97,9 +101,9 @@ func (f *File) shared(other *File) record.Seq {
 
 func (f *File) within(other *File) bool { return f.shared(other) >= f.Last.Seq && other.Kept <= f.Kept }
 
-func expand(paths []string) (files []string, err error) {
+func expand(paths []string, wanted func(name string) bool) (files []string, err error) {
 	for _, path := range paths {
-		if history.IsOrphan(path) {
+		if history.IsOrphan(path) || history.IsTail(filepath.Base(path)) {
 			files = append(files, path)
 			continue
 		}
@@ -108,7 +112,7 @@ func expand(paths []string) (files []string, err error) {
 			return nil, err
 		}
 		for _, e := range entries {
-			if history.IsOrphan(e.Name()) {
+			if wanted(e.Name()) {
 				files = append(files, filepath.Join(path, e.Name()))
 			}
 		}

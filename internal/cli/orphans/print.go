@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"text/tabwriter"
 	"time"
 
 	"example.com/baton/changes"
 	"example.com/baton/internal/cli/lines"
+	"example.com/baton/internal/storage/history"
 )
 
 // List prints a line for each file.
@@ -28,7 +30,19 @@ func List(out io.Writer, files []*File) error {
 		}
 		fmt.Fprintf(w, "%d\t%d\t%s to %d\t%s\t%s\n", f.Database(), f.Partition, first, f.Last.Seq, written, f.Path)
 	}
+	if slices.ContainsFunc(files, func(f *File) bool { return f.Tail }) {
+		fmt.Fprintln(w, "A tail's changes were never acknowledged, unless two of its partition's nodes started on old disks.")
+	}
 	return w.Flush()
+}
+
+// MentionTails says so if some folders have any.
+func MentionTails(out io.Writer, paths []string) error {
+	files, err := expand(paths, history.IsTail)
+	if err == nil && slices.ContainsFunc(files, func(f string) bool { return !slices.Contains(paths, f) }) {
+		_, err = fmt.Fprintln(out, "--tails lists the writes that were under way at a power cut, or that old disks lost")
+	}
+	return err
 }
 
 // Part is File.Changes or File.Keys.

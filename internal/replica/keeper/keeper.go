@@ -82,6 +82,7 @@ type Keeper struct {
 	marking
 	sparing
 	orphans orphans
+	tails   tails
 
 	mu         rank.Mutex[rank.Leaf]
 	removals   []removal

@@ -42,7 +42,7 @@ func (k *Keeper) tendOrphans() {
 	for i := 0; waiting != nil && i < len(*waiting) && !k.stopped.Load(); i++ {
 		c := (*waiting)[i]
 		k.measure()
-		if c.SnapshotNeed().NextBytes > k.Free() { // trying would take the last of the disk from the other copies
+		if !c.OnlyTail() && c.SnapshotNeed().NextBytes > k.Free() { // trying would take the last of the disk from the other copies
 			noRoom = true
 			continue
 		}
@@ -52,6 +52,7 @@ func (k *Keeper) tendOrphans() {
 		}
 	}
 	o.noRoom.Store(noRoom)
+	k.tendTails(waiting != nil)
 	if o.counted && waiting == nil && o.files.Load() == 0 {
 		return
 	}
@@ -78,8 +79,10 @@ func (k *Keeper) setAside(c *partition.Copy, into host.Disk, j *scheduler.Job) (
 	}
 	w := history.CreateOrphan(into, k.Env.Owner(), &s.Orphan)
 	defer w.Discard()
-	if err := eachBlock(s.Snapshotting, j, w.Keys); err != nil {
-		return err
+	if !s.Orphan.Tail {
+		if err := eachBlock(s.Snapshotting, j, w.Keys); err != nil {
+			return err
+		}
 	}
 	for _, e := range s.Records {
 		err := e.Load(k.disk, nil)
@@ -97,7 +100,11 @@ func (k *Keeper) setAside(c *partition.Copy, into host.Disk, j *scheduler.Job) (
 	if err := w.Commit(); err != nil {
 		return err
 	}
-	k.Log.Warn("set aside a copy with changes that a recovery gave up: baton orphans reads it",
-		"partition", c.ID(), "after", s.Orphan.Kept, "through", s.Orphan.Last.Seq, "file", s.Orphan.Name())
+	log := k.Log.With("partition", c.ID(), "after", s.Orphan.Kept, "through", s.Orphan.Last.Seq, "file", s.Orphan.Name())
+	if s.Orphan.Tail {
+		log.Info("set aside changes that were under way when the partition stopped: baton orphans --tails reads them")
+	} else {
+		log.Warn("set aside a copy with changes that a recovery gave up: baton orphans reads it")
+	}
 	return nil
 }

@@ -232,12 +232,15 @@ func (c *Copy) identify(f *Follower, from partmap.Member) *Follower {
 
 // negotiate decides how much of its log a follower keeps, and how it gets the rest.
 func (c *Copy) negotiate(f *Follower, m *Message) {
-	_, keep := record.Agree(c.log.Branches, c.log.Last, decodeBranches(m.Body), record.Point{Index: m.Index})
+	theirs := decodeBranches(m.Body)
+	shared, keep := record.Agree(c.log.Branches, c.log.Last, theirs, record.Point{Index: m.Index})
 	f.state, f.start, f.next, f.told, f.silentSince, f.history = starting, Start, keep.Index+1, 0, 0, lacking
 	f.hasBacklog = false
 	switch {
 	case keep.Index < m.Saved, keep.Index < c.log.Floor().Index, keep.Index == 0 && c.hasSnapshotToSend():
 		f.start = Refill
+	case keep.Index < m.Index && c.log.Branches.RestartedWithout(theirs, shared):
+		f.start = Fill // which, unlike a Start, it can put off until it has set its tail aside
 	case keep.Index < c.log.Base.Index, !f.required && keep.Index+liveRecords < c.log.Last.Index:
 		f.start = Fill
 	}

@@ -74,7 +74,8 @@ func (c *Copy) fromActive(in *Inlet, m *Message, now host.Instant) *Intake {
 	if f.state != live && (m.Kind == Append || m.Kind == Saved) { // of an offer that it has not accepted
 		return nil
 	}
-	if view := c.env.view.Load(); m.Kind == Refill && m.Index < c.log.Saved && view != nil && !c.mayDiscard(view) {
+	discards := (m.Kind == Fill || m.Kind == Refill) && m.Index < c.log.Last.Index
+	if view := c.env.view.Load(); discards && view != nil && !c.mayDiscard(view) {
 		f.state = unopened // it tells its Position again once it is vetted
 		return nil
 	}

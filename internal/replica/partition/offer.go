@@ -47,9 +47,13 @@ func (f *Intake) considerOffer(m *Message, now host.Instant) {
 		return
 	}
 	reading, expected := f.inlet.checkClock(int64(le.Uint64(m.Body[8:])), now)
-	common, keep := record.Agree(decodeBranches(m.Body[16:]), record.Point{}, c.recentBranches(), c.log.Last)
+	theirs := decodeBranches(m.Body[16:])
+	common, keep := record.Agree(theirs, record.Point{}, c.recentBranches(), c.log.Last)
 	if !expected || common == 0 || keep.Index < max(m.Saved, c.log.Saved) {
 		return
+	}
+	if keep.Index < c.log.Last.Index && theirs.RestartedWithout(c.log.Branches, common) {
+		return // see negotiate
 	}
 	c.toldPosition, f.kept, f.owesAccept, f.reading = f.epoch, keep.Index, true, reading
 	f.start(keep.Index)

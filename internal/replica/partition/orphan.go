@@ -2,6 +2,7 @@ package partition
 
 import (
 	"slices"
+	"sort"
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/replica/log"
@@ -12,13 +13,16 @@ import (
 
 // This file has a copy vetted before its log is cut, replaced or removed (upkeep.Vetting), and sets orphans aside.
 
-// mayDiscard reports whether the log's saved changes may go. If not, it has the copy vetted.
+// mayDiscard reports whether the log's changes may go. If not, it has the copy vetted.
 func (c *Copy) mayDiscard(m *partmap.Map) bool {
 	if again := c.vetting.Discard(&c.log); again {
 		c.askForTick()
 	}
 	return !c.unvetted(m)
 }
+
+// restarts reports whether a new branch would have only this node's disk's word that it lacks no saved record.
+func (c *Copy) restarts() bool { return c.loadedBranch != 0 && c.loadedBranch == c.log.Branch.ID }
 
 func (c *Copy) unvetted(m *partmap.Map) bool {
 	// All that a standby has came from the primary, and its active has no branch by which to compare.
@@ -110,7 +114,15 @@ func (c *Copy) OrphanedBy(active record.FailoverLog, everRecovered bool) bool {
 	return c.vetting.OrphanedBy(&c.log, active, everRecovered)
 }
 
-// SettingAside is an orphan that is being written to a file: a snapshot, and the records that go with it.
+// OnlyTail reports whether all that the copy has to set aside is its tail.
+func (c *Copy) OnlyTail() bool {
+	c.lock()
+	defer c.unlock()
+	return c.vetting.OnlyTail()
+}
+
+// SettingAside is an orphan that is being written to a file: a snapshot, and the records that go with it. The
+// snapshot of a tail is not read.
 type SettingAside struct {
 	*Snapshotting
 	Orphan   history.Orphan
@@ -137,7 +149,11 @@ func (c *Copy) StartSettingAside() (*SettingAside, error) {
 		Kept: kept, Unsure: unsure, Last: l.Last, LastMs: l.TimeMs, Branches: slices.Clone(l.Branches), Base: s.base,
 	}
 	next := c.keys.Applied() + 1
-	if applied, _ := l.At(c.keys.Applied()); max(kept, l.Floor().Seq) < applied.Seq {
+	if c.vetting.OnlyTail() {
+		next = firstAfter(l, kept)
+		s.Orphan.Tail, s.Orphan.Base = true, history.Base{}
+		_, s.Orphan.Base.TimeMs = l.At(min(next, l.Last.Index))
+	} else if applied, _ := l.At(c.keys.Applied()); max(kept, l.Floor().Seq) < applied.Seq {
 		next, _ = l.Seek(max(kept, l.Floor().Seq))
 	}
 	for next <= l.Last.Index {
@@ -147,7 +163,16 @@ func (c *Copy) StartSettingAside() (*SettingAside, error) {
 	return s, nil
 }
 
-// Finish ends it. If the file is durable, the copy is then free to be refilled or removed.
+// firstAfter returns the first record in memory that has a later change.
+func firstAfter(l *log.Log, seq record.Seq) record.Index {
+	first := l.Base.Index + 1
+	return first + record.Index(sort.Search(int(l.Last.Index-l.Base.Index), func(k int) bool {
+		p, _ := l.At(first + record.Index(k))
+		return p.Seq > seq
+	}))
+}
+
+// Finish ends it. If the file is durable, the copy is then free to be cut, refilled or removed.
 func (s *SettingAside) Finish(durable bool) {
 	s.Close(false)
 	c := s.copy

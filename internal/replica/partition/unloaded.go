@@ -56,7 +56,7 @@ func (c *Copy) Adopt(loaded *Copy, now host.Instant) {
 	if loaded.seal > c.seal {
 		c.becomeInactive(dead, loaded.seal, now)
 	}
-	c.joined = max(c.joined, loaded.joined)
+	c.joined, c.loadedBranch = max(c.joined, loaded.joined), loaded.loadedBranch
 	c.endSwap()
 	c.unloaded.Store(nil)
 }

@@ -13,22 +13,32 @@ import (
 // the active's, and if it has changes that the recovery gave up, it is an orphan, and is first set aside as a file.
 //
 // A recovery from two old disks gives changes up too, as does a restore that loads a partition anew, and no map tells of
-// those. So a copy is vetted once more before it discards saved changes that the active is not known to have.
+// those. So a copy is vetted once more before it discards changes that the active is not known to have. It cannot
+// know whether its last few were saved. If it took a restart to drop those, it sets just them aside, as a tail.
 //
 // None of this is stored. A node that restarts vets its copies again.
 type Vetting struct {
 	vetted, orphanedBy Recovery
-	keptSeq            record.Seq      // the last change of an orphan that the cluster is known to have too
-	keptUnsure         bool            // it may have later ones
-	discarding         record.BranchID // the log's branch when it was last to be discarded
+	keptSeq            record.Seq // the last change of an orphan that the cluster is known to have too
+	keptUnsure         bool       // it may have later ones
+	onlyTail           bool       // no later one is known to have been saved
+	discarding         ending     // the log's, when it was last to be discarded
 }
 
+// An ending tells a log's end from any that it had before it was cut, or before it took another branch.
+type ending struct {
+	branch record.BranchID
+	cuts   uint32
+}
+
+func endingOf(l *log.Log) ending { return ending{l.Branch.ID, l.Cuts} }
+
 // Recovery is what a copy is vetted against: the last forced recovery that a map knows, and any unforced one after a
-// branch. It is zero if there is no cause to ask.
+// log's end. It is zero if there is no cause to ask.
 type Recovery struct {
 	line  uint64
 	epoch record.Epoch
-	after record.BranchID
+	after ending
 }
 
 // Due returns what the copy is to be vetted against.
@@ -43,7 +53,9 @@ func (v *Vetting) Lacks(l *log.Log, r Recovery) bool { return l.Last.Seq > 0 && 
 func (v *Vetting) Pass(r Recovery) { v.vetted = r }
 
 // Fail says that the whole log was given up.
-func (v *Vetting) Fail(r Recovery) { v.orphanedBy, v.keptSeq, v.keptUnsure = r, 0, false }
+func (v *Vetting) Fail(r Recovery) {
+	v.orphanedBy, v.keptSeq, v.keptUnsure, v.onlyTail = r, 0, false, false
+}
 
 // Orphan returns the recovery that last made the copy an orphan, and whether it has been set aside since.
 func (v *Vetting) Orphan() (by Recovery, setAside bool) {
@@ -53,18 +65,21 @@ func (v *Vetting) Orphan() (by Recovery, setAside bool) {
 // Kept returns the last change of an orphan that the cluster is known to have too, and whether it may have later ones.
 func (v *Vetting) Kept() (_ record.Seq, unsure bool) { return v.keptSeq, v.keptUnsure }
 
-// Discard says that the log's saved changes are to go. It reports whether that calls for one more vetting.
+// OnlyTail reports that the orphan's later changes may never have been saved, and that no recovery is known to have lost any.
+func (v *Vetting) OnlyTail() bool { return v.onlyTail }
+
+// Discard says that the log's changes are to go. It reports whether that calls for one more vetting.
 func (v *Vetting) Discard(l *log.Log) (again bool) {
-	if l.SavedPoint().Seq == 0 || v.discarding == l.Branch.ID {
+	if l.Last.Seq == 0 || v.discarding == endingOf(l) {
 		return false
 	}
-	v.discarding = l.Branch.ID
+	v.discarding = endingOf(l)
 	return true
 }
 
 // SetAside says that an orphan's file is durable. That has all that discarding the log would lose, too.
 func (v *Vetting) SetAside(l *log.Log, r Recovery) {
-	r.after = l.Branch.ID
+	r.after = endingOf(l)
 	v.vetted, v.discarding = r, r.after
 }
 
@@ -75,10 +90,11 @@ func (v *Vetting) Compare(l *log.Log, active record.FailoverLog, r Recovery) {
 	if unsure && !savedBefore(l, active[0]) || !unsure && (kept < l.SavedPoint().Seq || active.LastLoss() > shared) {
 		followed = false // the logs show a loss, whatever the map says
 	}
-	if followed || kept >= l.Last.Seq {
+	mayHideLoss := !unsure && active.RestartedWithout(l.Branches, shared)
+	if followed && !mayHideLoss || kept >= l.Last.Seq {
 		v.vetted = r
 	} else {
-		v.orphanedBy, v.keptSeq, v.keptUnsure = r, kept, unsure
+		v.orphanedBy, v.keptSeq, v.keptUnsure, v.onlyTail = r, kept, unsure, followed
 	}
 }
 

@@ -22,11 +22,16 @@ import (
 //
 // The keys are as of the Orphan's Base. The records are those that were given up, as far as the history still had them,
 // and all that follow the Base: a copy cannot tell which of its last records were acknowledged.
+//
+// A tail is such a file with no keys. It has the last changes of a log that a restart of its partition went on without.
+// After a power cut nobody was told of those, but after a start on two old disks somebody may have been, and the disks
+// look the same. So it is kept without a warning, and its node removes it in the end (keeper/tails.go).
 const (
 	orphanFormat blockfile.Format = "batonorp"
 
 	orphanPrefix, orphanSuffix = "partition-", ".orphan"
 	unsureSuffix               = ".unsure" + orphanSuffix
+	tailSuffix                 = ".tail"
 	orphanKeys, orphanRecords  = 'k', 'r'
 )
 
@@ -39,6 +44,8 @@ type Orphan struct {
 	Kept record.Seq
 	// Unsure says that the cluster may have later ones too. Only the file's name holds that.
 	Unsure bool `cbor:"-"`
+	// Tail says that the file is one, as only its name does. Of its Base it has just TimeMs, which is its first record's.
+	Tail bool `cbor:"-"`
 	// Last, LastMs and Branches describe the whole log.
 	Last     record.Point
 	LastMs   int64
@@ -49,7 +56,10 @@ type Orphan struct {
 // Name is the file's. It is the same if a node sets one copy aside twice.
 func (o *Orphan) Name() string {
 	suffix := orphanSuffix
-	if o.Unsure {
+	switch {
+	case o.Tail:
+		suffix = tailSuffix
+	case o.Unsure:
 		suffix = unsureSuffix
 	}
 	return fmt.Sprintf("%s%05d-%v-%d%s", orphanPrefix, o.Partition, o.Branches.At(o.Last.Index), o.Last.Seq, suffix)
@@ -57,14 +67,30 @@ func (o *Orphan) Name() string {
 
 // IsIn reports whether a folder has a whole file of the orphan. That may hold records which have been trimmed since.
 func (o *Orphan) IsIn(disk host.Disk) bool {
-	file, err := disk.Open(o.Name(), host.ReadOnly)
+	whole := false
+	err := ReadOrphan(disk, o.Name(), func(r *OrphanReader) {
+		whole = r.Kept == o.Kept && r.Visit(func([]byte) error { return nil }, func(record.Index, record.Record) error { return nil }) == nil
+	})
+	return err == nil && whole
+}
+
+// ReadOrphan opens a file for the length of a call.
+func ReadOrphan(disk host.Disk, name string, use func(*OrphanReader)) error {
+	file, err := disk.Open(name, host.ReadOnly)
 	if err != nil {
-		return false
+		return err
 	}
 	defer file.Close()
-	r, err := NewOrphanReader(bufio.NewReader(io.NewSectionReader(file, 0, math.MaxInt64)), o.Name())
-	return err == nil && r.Kept == o.Kept &&
-		r.Visit(func([]byte) error { return nil }, func(record.Index, record.Record) error { return nil }) == nil
+	r, err := NewOrphanReader(bufio.NewReader(io.NewSectionReader(file, 0, math.MaxInt64)), name)
+	if err == nil {
+		use(r)
+	}
+	return err
+}
+
+// IsTail reports whether a file has a tail's name. Those of one partition sort from the oldest to the newest.
+func IsTail(name string) bool {
+	return strings.HasPrefix(name, orphanPrefix) && strings.HasSuffix(name, tailSuffix)
 }
 
 // IsOrphan reports whether a file has an orphan's name.
@@ -122,7 +148,7 @@ type OrphanReader struct {
 
 // NewOrphanReader reads the description in a file of some name.
 func NewOrphanReader(from io.Reader, name string) (r *OrphanReader, err error) {
-	r = &OrphanReader{Orphan: Orphan{Unsure: strings.HasSuffix(name, unsureSuffix)}}
+	r = &OrphanReader{Orphan: Orphan{Unsure: strings.HasSuffix(name, unsureSuffix), Tail: strings.HasSuffix(name, tailSuffix)}}
 	if r.blocks, err = blockfile.NewReader(from, orphanFormat); err != nil {
 		return nil, err
 	}

@@ -21,6 +21,10 @@ func NewBranchID(e Epoch, random uint32) BranchID { return BranchID(e)<<32 | Bra
 // is, so they need no format level. An earlier release may have drawn one by chance, which costs consumers a needless snapshot.
 const mendTag, doubtTag, tagMask BranchID = 0x6d64, 0x6462, 0xffff
 
+// restartTag likewise ends the id of a branch that Restarts. It is short, since only the random bits tell two starts from
+// one old disk apart. One that an earlier release has drawn by chance costs at most a needless tail (history.Orphan).
+const restartTag, restartMask BranchID = 0x72, 0xff
+
 // Epoch is the epoch that opened the branch.
 func (id BranchID) Epoch() Epoch { return Epoch(id >> 32) }
 
@@ -65,14 +69,20 @@ func (b Branch) Mends() bool { return b.Lossy && b.ID&tagMask == mendTag }
 // Doubted reports that it may have. A damaged copy does not know.
 func (b Branch) Doubted() bool { return b.Mends() || b.Lossy && b.ID&tagMask == doubtTag }
 
-// Tag says whether a new branch mends, or else begins on a damaged copy. Only a Lossy one is marked for either.
-func (b *Branch) Tag(mends, damaged bool) {
+// Restarts reports that the branch began on a log as a disk gave it back. That disk may have been old.
+func (b Branch) Restarts() bool { return b.ID&restartMask == restartTag }
+
+// Tag says whether a new branch mends, or else begins on a damaged copy. Only a Lossy one is marked for either, and only
+// another as one that restarts.
+func (b *Branch) Tag(mends, damaged, restarts bool) {
 	switch {
 	case b.Lossy && mends:
 		b.ID = b.ID&^tagMask | mendTag
 	case b.Lossy && damaged:
 		b.ID = b.ID&^tagMask | doubtTag
-	case b.Doubted():
+	case !b.Lossy && restarts:
+		b.ID = b.ID&^restartMask | restartTag
+	case b.Doubted(), b.Restarts():
 		b.ID ^= 1
 	}
 }
@@ -174,6 +184,20 @@ func Agree(a FailoverLog, aLast Point, b FailoverLog, bLast Point) (BranchID, Po
 		}
 	}
 	return 0, Point{}
+}
+
+// RestartedWithout reports whether it took a restart for f to go on without the end of another log, with which it agrees
+// up to a branch. Any other new active has every saved record, so what it lacks was never acknowledged.
+func (f FailoverLog) RestartedWithout(other FailoverLog, shared BranchID) bool {
+	for _, b := range f {
+		if b.ID > shared && b.Restarts() {
+			return true
+		}
+		if len(other) == 0 || b.ID > other[len(other)-1].ID {
+			break
+		}
+	}
+	return false
 }
 
 // MayShare reports, of two logs with no common branch, whether they may have changes in common all the same. Those

@@ -31,6 +31,10 @@ var _ = area([]bug{
 	},
 	{
 		name: "a-damaged-copy-is-trusted-by-consumers", test: "replica/partition.TestARecoveryFromACopyWithCorruptFilesGivesConsumersASnapshot", odds: unseen,
-		edits: []edit{{"replica/partition/lead.go", "c.unfit(), c.files.Damaged)", "c.unfit(), false)"}},
+		edits: []edit{{"replica/partition/lead.go", "c.unfit(), c.files.Damaged,", "c.unfit(), false,"}},
+	},
+	{
+		name: "a-restart-cuts-a-tail-unseen", test: "testing/simulation.TestTheLastCurrentDiskSetsAsideWritesThatItDoesNotKnowToBeSaved", odds: unseen,
+		edits: []edit{{"replica/partition/lead.go", "c.restarts())", "false)"}},
 	},
 })

@@ -25,6 +25,6 @@ var _ = area([]bug{
 	{
 		name: "refills-an-orphan", test: "testing/simulation.TestASetThatIsCutOffHasStoppedBeforeItsSuccessorServes",
 		family: "recovery", symptom: "to set aside",
-		edits: []edit{{"replica/upkeep/vetting.go", "followed || kept >= l.Last.Seq", "followed || kept <= l.Last.Seq"}},
+		edits: []edit{{"replica/upkeep/vetting.go", "|| kept >= l.Last.Seq {", "|| kept <= l.Last.Seq {"}},
 	},
 })

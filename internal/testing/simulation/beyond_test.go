@@ -11,7 +11,7 @@ import (
 // startTwoOnOldDisks stops partition 0's set, and starts two of it on disks that have only the first of four sales.
 // Those are too recent for a floor. Two must follow the second for every disk to know that it is saved.
 func (c *cluster) startTwoOnOldDisks() (third *server) {
-	return c.stopFirstSet(c.sellPastImages("bea"))
+	return c.stopFirstSet(c.sellPastImagesTo("bea", "bob", "cat"))
 }
 
 var setAmongSeven = admin.Init{Nodes: 7, Partitions: 1, Copies: 3, MinCopies: 2}
@@ -42,23 +42,6 @@ func TestTheLastCurrentDiskSetsAsideWhatTwoOldOnesLost(t *testing.T) {
 			c.expect(c.awaitOrphan("the sales to be set aside", third, 0, 4))
 		})
 	})
-}
-
-// journal/bugs/limit-two-old-disks.md. It shows under about one seed in five.
-func TestKnownIssueTheLastCurrentDiskDropsTwoLostWrites(t *testing.T) {
-	t.Parallel()
-	var dropped error
-	for seed := uint64(1); seed <= 60 && dropped == nil; seed++ {
-		err := runDisaster(newRun(seed, nil), setAmongSeven, func(c *cluster) {
-			third := c.stopFirstSet(c.sellPastImages())
-			third.start()
-			dropped = c.awaitOrphan("the sales to be set aside", third, 0, 3)
-		})
-		if err != nil {
-			t.Fatalf("seed %d: %v", seed, err)
-		}
-	}
-	known.Issue(t, dropped != nil, "%.100v", dropped)
 }
 
 // journal/bugs/limit-a-set-whose-clocks-stood-still.md

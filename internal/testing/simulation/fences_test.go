@@ -22,7 +22,11 @@ func playDisaster(t *testing.T, layout admin.Init, plot func(*cluster)) {
 }
 
 func runDisaster(r *run, layout admin.Init, plot func(*cluster)) error {
-	return runCluster(r, shape{Init: layout, node: newShape(r).node, zones: 1}, func(c *cluster) error {
+	return runDisasterIn(r, shape{Init: layout, node: newShape(r).node, zones: 1}, plot)
+}
+
+func runDisasterIn(r *run, shape shape, plot func(*cluster)) error {
+	return runCluster(r, shape, func(c *cluster) error {
 		c.held = true
 		c.expect(c.settle())
 		c.beginRescue()

@@ -24,14 +24,16 @@ func (c *cluster) stopFirstSet(images map[*server]simhost.Image) (third *server)
 	return set[slices.IndexFunc(set, func(s *server) bool { return !slices.Contains(old, s) })]
 }
 
-// sellPastImages copies the disks of partition 0's set after a sale. The seat then goes to any others, to bob and to cat.
-func (c *cluster) sellPastImages(others ...string) map[*server]simhost.Image {
+// sellPastImages copies the disks of partition 0's set after a sale. The seat then goes to bob and to cat.
+func (c *cluster) sellPastImages() map[*server]simhost.Image { return c.sellPastImagesTo("bob", "cat") }
+
+func (c *cluster) sellPastImagesTo(buyers ...string) map[*server]simhost.Image {
 	shopper := c.call(c.active()).send("SET seat ann").expect("+OK")
 	images := map[*server]simhost.Image{}
 	for _, s := range c.membersOfFirst() {
 		images[s] = s.Disk().Clone()
 	}
-	for _, buyer := range append(others, "bob", "cat") {
+	for _, buyer := range buyers {
 		shopper.send("SET seat " + buyer).expect("+OK")
 	}
 	return images
