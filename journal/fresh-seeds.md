@@ -19,18 +19,13 @@ Batches of 40 seeds from 1,000,000 up, on the newest code at the time. Of 19,280
 | a353647f | 760 | 0 | |
 | a2753899 | 1,120 | 1 | [A deadline slid](bugs/a-deadline-slid-in-line.md). |
 | a17022a2 | 1,440 | 2 | **[A scan missed a transaction](bugs/scans-passed-a-shared-loan.md).** The checker [passed over a bare command](bugs/three-checks-knew-too-little.md). |
-| 0668a070 | 1,080 | 1 | Open: see below. |
+| 0668a070 | 1,080 | 1 | [A slow command left the next no time](bugs/a-slow-command-left-the-next-no-time.md). |
 | ff0b2aff | 1,880 | 3 | [The checks again](bugs/three-checks-knew-too-little.md). |
 | All those mended | 120 | 0 | |
 
-So one in 1,600 failed, and no kind more than twice. Three were the system's, eight the checks', and one is open. Eight of the twelve were of `sweeps`. No one commit has passed 10,000.
+So one in 1,600 failed, and no kind more than twice. Four were the system's, and eight the checks'. Eight of the twelve were of `sweeps`. No one commit has passed 10,000.
 
 ## Wrong guesses
 
 - **That the known kinds were the common ones.** None of the three came up again. To bring one back took [a build that aimed at it](rivals-and-faults.md#a-world-that-was-overloaded).
 - **That seeds were CI's greatest risk.** [Scripted tests](bugs/tests-that-held-under-one-seed.md) failed about once in each new deal.
-
-## What is left
-
-`sweeps` 6000210 at 0668a070 breaks `P8 answered`. A bundle took 1.73 s, for its rivals and a pause of its gateway, and was served. The script on one slot behind it then had a tenth of the timeout, and got `UNAVAILABLE` after 0.16 s. Probably it met a lent key, which was not traced.
-A transaction that starts so late gets a third of the timeout (`allowForTurns`). The same could be given to any command that has waited for one that was served. It was not tried.

@@ -11,7 +11,6 @@ Delete each line when it is done.
 
 [One simulated seed in 1,600](fresh-seeds.md) failed, each time in a new or rare way, and any change of timing deals the seeds anew. The planted bugs' control runs several hundred. A focused test can also stop catching its planted bug, if it did so by the luck of its timing.
 
-- `P8 answered` for [a command behind a slow transaction](fresh-seeds.md#what-is-left) (`sweeps` 6000210 at 0668a070).
 - A few [scripted tests](bugs/tests-that-held-under-one-seed.md) fail under some other seeds of their worlds.
 - `P8 answered`, if a transaction has [waited over 0.7 s](bugs/a-wait-left-no-time-for-a-failover.md) for its keys when a node is starved. No seed has shown that yet.
 - The checker's [search](scouts.md) is still exponential at worst. Runs on real processes have no [hints](hints.md).

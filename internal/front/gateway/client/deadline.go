@@ -42,6 +42,7 @@ func (c *client) fixDue() {
 
 // nextTimeout returns when a command that starts now times out, and how long the client had worked when that timeout began.
 // If it has waited for other commands rather than for its own partition, it gets long enough for a healthy one to answer.
+// That is longer if one of them was slow and none has failed: no outage goes on then, but it may still meet a lent key.
 func (c *client) nextTimeout() (due host.Instant, worked time.Duration) {
 	switch now, timeout := c.worker.Now, c.Timeout(); {
 	case c.held.ended < now:
@@ -49,7 +50,11 @@ func (c *client) nextTimeout() (due host.Instant, worked time.Duration) {
 	case c.held.ended == host.Never && c.held.began == c.waiting.HeldAt:
 		return c.waiting.Due, c.waiting.Worked
 	default:
-		return max(c.held.began.Add(timeout), now.Add(timeout/10)), c.held.worked
+		due = max(c.held.began.Add(timeout), now.Add(timeout/10))
+		if c.failedAt < c.held.began {
+			due = max(due, c.slowDoneAt.Add(c.worker.AnswerTime()))
+		}
+		return due, c.held.worked
 	}
 }
 
@@ -102,6 +107,8 @@ func (c *client) resumeWait(waited time.Duration) {
 func (c *client) noteWork(took time.Duration) {
 	if own := min(took, c.worker.Now.Sub(c.answeredAt)); own < c.worker.Config.Timeout/2 {
 		c.worked += own
+	} else {
+		c.slowDoneAt = c.worker.Now
 	}
 }
 

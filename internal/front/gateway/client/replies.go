@@ -38,6 +38,7 @@ type replies struct {
 	outputDue      host.Instant  // when the oldest reply in the output would be late
 	timedOutAt     host.Instant  // when one was last given up on
 	failedAt       host.Instant  // when one last got an error of the gateway's own
+	slowDoneAt     host.Instant  // when one was last done that took half the timeout or more
 	worked         time.Duration // how long its commands have taken to run, in all (deadline.go)
 	// blocker is a request that must be done before the next command starts.
 	blocker *queue.Request
