@@ -132,14 +132,15 @@ type convoy struct {
 	until        host.Instant
 }
 
-// Convoy returns the age with which a transaction that may share its loans is to wait for its turn.
+// Convoy returns the age with which a transaction that may share its loans is to wait for its turn. That may be
+// younger than its own: those that have stood in a gateway's line would otherwise each take a turn alone, and so keep the line long.
 func (as *Accounts) Convoy(age uint64, now host.Instant) uint64 {
 	c := &as.convoy
 	if now >= c.until || c.members == maxSharers {
 		*c = convoy{age: age, until: now.Add(StakeTime)}
 	}
 	c.members++
-	return min(age, c.age+c.members-1)
+	return c.age + c.members - 1
 }
 
 // CloseConvoy is given the age of a transaction that has got its turn.

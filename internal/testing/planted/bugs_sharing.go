@@ -57,6 +57,6 @@ var _ = area([]bug{
 	// A home's waiting transactions take one turn together.
 	{
 		name: "rival-homes-alternate", test: "front/gateway.TestRivalHomesEachShareTheirTurn", odds: unseen,
-		edits: []edit{{"replica/ledger/stakes.go", "return min(age, c.age+c.members-1)", "return age"}},
+		edits: []edit{{"replica/ledger/stakes.go", "return c.age + c.members - 1", "return age"}},
 	},
 })

@@ -201,8 +201,9 @@ func (b *arrears) RunDry(now host.Instant) {
 }
 
 // TooLong reports whether a command of some weight should not join a window's line.
-func (t *Turns) TooLong(l *Line, weight int) bool {
-	if l.Waiting < t.Crowd() || !t.MayRefuse() || t.Now.Sub(l.Since) < t.longPatience() {
+func (t *Turns) TooLong(win *Window, weight int) bool {
+	l := &win.Line
+	if l.Waiting < t.Crowd() || !t.MayRefuse() || t.Now.Sub(max(l.Since, t.undersizedUntil(win))) < t.longPatience() {
 		return false
 	}
 	pace := t.Lately(l)

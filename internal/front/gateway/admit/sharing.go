@@ -80,6 +80,14 @@ func (s *sharing) atLeast(links int) int {
 	return links
 }
 
+// undersizedUntil returns until when a window was sized for more sharers than there are. Its pace was no measure then.
+func (t *Turns) undersizedUntil(win *Window) host.Instant {
+	if links, _ := t.links(); win.Credit == nil && 1 < links && links < assumedLinks {
+		return t.Sharing.firstAt.Add(reportTime / 2)
+	}
+	return 0
+}
+
 // links returns the most that a node has lately counted, or else 1.
 func (t *Turns) links() (n int, known bool) {
 	s := &t.Sharing

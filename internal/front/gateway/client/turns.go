@@ -145,7 +145,7 @@ func (c *client) awaitWindow(q *queue.Queue, win *admit.Window, st *step, weight
 	case c.waitedOutAnOutage(q):
 		return expires
 	case !refuses && w.Now.Sub(win.MovedAt) >= w.turns.StuckAfter(win)/2: // it may be an outage, and no overload
-	case c.fallsBehind(st), !refuses && c.waiting.Line != &win.Line && w.turns.TooLong(&win.Line, weight):
+	case c.fallsBehind(st), !refuses && c.waiting.Line != &win.Line && w.turns.TooLong(win, weight):
 		return c.turnAway(st)
 	case w.Config.RefuseAfter > 0: // so that it is found to be behind even where it stands
 		until = min(until, c.waiting.Arrears.Since.Add(w.turns.Patience()))
