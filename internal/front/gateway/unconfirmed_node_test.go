@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/resp"
 )
 
 func TestAReadOnANodeFollowsAnEarlierSubscription(t *testing.T) {
@@ -45,6 +47,55 @@ func TestAReadOnALoneNodeFollowsASubscriptionThatIsUnreadInItsSocket(t *testing.
 	caller.blocks("GET a")
 	node.Resume()
 	caller.expect("+PONG", "_").says("PUBLISH a 42", ":1")
+}
+
+func TestALoneNodesFirstMessageFollowsASubscriptionThatAReadHasPassed(t *testing.T) {
+	const script = "EVAL return~redis.call('PUBLISH','a',42) "
+	home := resp.Slot([]byte("a")) * partitions / partmap.Slots
+	for name, c := range map[string]struct {
+		channel  string
+		commands []string
+	}{
+		"PUBLISH":               {"a", []string{"PUBLISH a 42"}},
+		"a transaction":         {"a", []string{"MULTI", "SET a 42", "PUBLISH a 42", "EXEC"}},
+		"a script":              {"a", []string{script + "1 a"}},
+		"a script with no keys": {"a", []string{script + "0"}},
+		"a key event":           {"__keyspace@0__:a", []string{"SET a 42"}},
+		"a link":                {"a", []string{fmt.Sprint("ONCE.OPEN 1 ", home)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newLoneWorld(t)
+			dial, node := w.dialer("a"), w.machines[0].Process()
+			caller, sub := dial().says("PING", "+PONG"), dial().says("SUBSCRIBE b", "*[…")
+			node.Pause()
+			caller.blocks("PING")
+			sub.blocks(append(slices.Repeat([]string{"UNSUBSCRIBE b", "SUBSCRIBE b"}, 50), "SUBSCRIBE "+c.channel)...)
+			caller.blocks(append([]string{"GET " + c.channel}, c.commands...)...)
+			node.Resume()
+			caller.expect("+PONG", "_")
+			if name == "a link" {
+				caller.send(fmt.Sprint("ONCE.WRITE 2 ", home, " 2 ", caller.next().Parts[2].Text, " 1 1 3 PUBLISH a 42"))
+			}
+			for range 101 {
+				sub.next()
+			}
+			sub.expect(fmt.Sprintf(`*[$"message" $%q …`, c.channel))
+		})
+	}
+}
+
+func TestFirstMessagesDoNotWaitForEachOthersLaterSubscriptions(t *testing.T) {
+	w := newLoneWorld(t)
+	dial, node := w.dialer("a"), w.machines[0].Process()
+	first, second := dial().says("PING", "+PONG"), dial().says("PING", "+PONG")
+	node.Pause()
+	first.blocks("PUBLISH a 1", "SUBSCRIBE b")
+	second.blocks("PUBLISH c 1", "SUBSCRIBE d")
+	node.Resume()
+	w.takesAtMost(500*ms, func() {
+		first.expect(":0", "*[…")
+		second.expect(":0", "*[…")
+	})
 }
 
 func TestReadsDoNotWaitForEachOthersLaterSubscriptions(t *testing.T) {

@@ -35,6 +35,9 @@ func (s *session) publish(args [][]byte) (done bool) {
 		s.Out.Error(why)
 		return true
 	}
+	if s.awaitsUnpolledReads() {
+		return false
+	}
 	home := pubsub.Home(m.Sharded, m.Channel)
 	if s.refuseMessages(home) || s.sendOn(home) {
 		return true

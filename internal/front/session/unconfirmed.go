@@ -18,6 +18,7 @@ type subscribing struct {
 	behind   pubsub.Behind
 	poll     *pubsub.Poll  // the last that it has joined
 	polledTo int64         // the offset in its input up to which reads need no other
+	mailPoll *pubsub.Poll  // the one that its first message has joined (first_message.go)
 	last     *command.Spec // of the last command that it has taken from the input
 	// heldSince is since when its next command has waited, or 0.
 	heldSince host.Instant
@@ -32,6 +33,9 @@ func (s *session) awaitsSubscriptions(r *request) bool {
 	case spec.Scope != command.Keyed:
 		if pubsub.ChangesSubscriptions(spec) {
 			u.Look(&sub.lookout, s.Client, s.Socket)
+		} else if s.opensGatewayLink(spec) && s.awaitsUnpolledReads() {
+			sub.heldSince = cmp.Or(sub.heldSince, s.Request.Now)
+			return true
 		}
 	case !spec.Write && !s.multi.Open() && (s.awaitsPoll(r) || u.HoldsUp(&sub.lookout, &sub.behind, s.Client, spec, r.args) && s.mayWaitOn()):
 		sub.heldSince = cmp.Or(sub.heldSince, s.Request.Now)
@@ -41,17 +45,26 @@ func (s *session) awaitsSubscriptions(r *request) bool {
 	return false
 }
 
-// awaitsPoll is only for a cluster of one node. In a larger one, no client can count on its connections' sharing a node.
+// isLone reports whether the node is a cluster of one. In a larger one, no client can count on its connections' sharing a node.
+func (srv *Server) isLone() bool {
+	m := srv.news.Load()
+	return m != nil && len(m.Nodes) == 1
+}
+
 func (s *session) awaitsPoll(r *request) bool {
-	if m := s.srv.news.Load(); m == nil || len(m.Nodes) != 1 {
+	if !s.srv.isLone() || !s.srv.messages.begun.Load() && !readsEventName(r) {
 		return false
 	}
 	sub := &s.subscribing
 	if at := s.Socket.Offset(); at+int64(r.size) > sub.polledTo {
-		sub.poll, sub.polledTo = s.worker.pollster.Join(s.Task, s.Request.Now), at+int64(s.Socket.Buffered())
-		s.worker.polls.Post()
+		sub.poll, sub.polledTo = s.joinPoll(), at+int64(s.Socket.Buffered())
 	}
 	return sub.poll.HoldsUp(s.Task, s.Request.Now)
+}
+
+func (s *session) joinPoll() *pubsub.Poll {
+	defer s.worker.polls.Post()
+	return s.worker.pollster.Join(s.Task, s.Request.Now)
 }
 
 // mayWaitOn looks again soon, unless the read has waited long enough.

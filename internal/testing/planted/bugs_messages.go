@@ -90,6 +90,11 @@ var _ = area([]bug{
 		family: "messages", symptom: "P9 order", odds: unseen,
 		edits: []edit{{"replica/tables/stamps.go", "stamp.Fence < forcedFence", "false"}},
 	},
+	// A lone node's first message waits for the subscriptions that its reads may have passed.
+	{
+		name: "first-message-passes-a-subscription", test: "front/gateway.TestALoneNodesFirstMessageFollowsASubscriptionThatAReadHasPassed",
+		edits: []edit{{"front/session/first_message.go", "if !left || now", "if !left || holds || now"}},
+	},
 	// A transaction's mail waits until its record is saved.
 	{
 		name: "mail-escapes-unsaved", test: "front/gateway.TestAMessageWaitsUntilItsTransactionIsSaved",
