@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+
+	"example.com/baton/internal/front/resp"
 )
 
 // A request has up to seven numbers, and an answer two. A digit at a time, they would cost a gateway a tenth of its
@@ -63,7 +65,7 @@ func putNumber(to *[numberRoom]byte, n uint64) int {
 }
 
 // lineEnd is "\r\n" as a little-endian number.
-const lineEnd = '\r' | '\n'<<8
+const lineEnd = resp.LineEnd
 
 // digitsOf returns the values of the digits of a number under wordLimit. It halves them three times, and each time
 // divides all the parts by one multiplication.
@@ -83,9 +85,17 @@ func leadingDigits(n uint64) (word uint64, count uint) {
 // cutDigits reads the digits at the start of a word.
 func cutDigits(word uint64) (n uint64, count uint) {
 	word ^= zeros
-	count = uint(bits.TrailingZeros64((word+0x7676767676767676|word)&0x8080808080808080)) / 8
-	word = (word << (64 - 8*count)) * (10<<8 + 1) >> 8 & 0x00ff00ff00ff00ff
-	return (word * (100<<16 + 1) >> 16 & 0x0000ffff0000ffff) * (1e4<<32 + 1) >> 32, count
+	count = uint(bits.TrailingZeros64(notDigits(word))) / 8
+	return valueOf(word << (64 - 8*count)), count
+}
+
+// notDigits is given text less zeros. It sets the high bit of the first byte that is no digit, and perhaps of later ones.
+func notDigits(word uint64) uint64 { return (word + 0x7676767676767676 | word) & 0x8080808080808080 }
+
+// valueOf undoes digitsOf.
+func valueOf(word uint64) uint64 {
+	word = word * (10<<8 + 1) >> 8 & 0x00ff00ff00ff00ff
+	return (word * (100<<16 + 1) >> 16 & 0x0000ffff0000ffff) * (1e4<<32 + 1) >> 32
 }
 
 var powersOfTen = [...]uint64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8}

@@ -1,8 +1,8 @@
 package once
 
 import (
-	"encoding/binary"
 	"math"
+	"math/bits"
 
 	"example.com/baton/internal/front/resp"
 )
@@ -28,68 +28,89 @@ func (h *Header) CutShort(in []byte) (tag []byte, args, next int) {
 	default:
 		return nil, 0, 0
 	}
-	var partition uint64
-	var digits int
-	if h.Tag, digits, at = cutNumber(in, at); at == 0 {
+	tagAt := at
+	if h.Tag, at = cutNumber(in, at); at == 0 {
 		return nil, 0, 0
 	}
-	tag = in[at-2-digits : at-2]
-	if partition, _, at = cutNumber(in, at); at == 0 || partition > math.MaxInt32 || len(in) < at+7 {
+	if tagAt += len("$1\r\n"); in[tagAt-1] != '\n' {
+		tagAt++
+	}
+	tagEnd := at - 2
+	partition, at := cutNumber(in, at)
+	if at == 0 || partition > math.MaxInt32 || len(in) < at+8 {
 		return nil, 0, 0
 	}
-	proto := (*[7]byte)(in[at:])
-	if string(proto[:4]) != "$1\r\n" || proto[4]|1 != '3' || string(proto[5:]) != "\r\n" {
+	proto := resp.UncheckedOf(in).Uint64(at)
+	if (proto|1<<32)<<8 != ('$'|'1'<<8|lineEnd<<16|'3'<<32|lineEnd<<40)<<8 {
 		return nil, 0, 0
 	}
-	h.Partition, h.Proto, at = int(partition), int(proto[4]-'0'), at+len(proto)
-	if h.Verb == Read {
+	h.Partition, h.Proto, at = int(partition), int(proto>>32&3), at+len("$1\r\n3\r\n")
+	if tag = resp.UncheckedOf(in).Bytes(tagAt, tagEnd-tagAt); h.Verb == Read {
 		h.ID, h.Number, h.Floor = 0, 0, 0
 		return tag, count - 4, at
 	}
-	h.ID, _, at = cutNumber(in, at)
-	h.Number, _, at = cutNumber(in, at)
-	h.Floor, _, at = cutNumber(in, at)
+	h.ID, at = cutLongNumber(in, at)
+	h.Number, at = cutNumber(in, at)
+	h.Floor, at = cutNumber(in, at)
 	return tag, count - 7, at
 }
 
-// cutNumber reads what AppendNumber writes. Next is 0 if it cannot, or if at is. It needs a few bytes beyond the number.
-func cutNumber(in []byte, at int) (n uint64, digits, next int) {
-	const room = 32
-	if at == 0 || len(in)-at < room {
+// cutNumber reads what AppendNumber writes. Next is 0 if it cannot, or if at is.
+func cutNumber(in []byte, at int) (n uint64, next int) {
+	if at == 0 || at+len("$8\r\n12345678\r\n") > len(in) {
 		return cutLastNumber(in, at)
 	}
-	b, le := (*[room]byte)(in[at:]), binary.LittleEndian
-	if size := b[1] - '0'; size-1 < 8 && le.Uint32(b[:])&^0xff00 == '$'|lineEnd<<16 {
-		n, count := cutDigits(le.Uint64(b[4:]))
-		if count != uint(size) || le.Uint16(b[4+count&15:]) != lineEnd || b[4] == '0' && size > 1 {
-			return 0, 0, 0
-		}
-		return n, int(size), at + 6 + int(size)
+	b := resp.UncheckedOf(in)
+	size := uint(resp.OneDigitSize(b.Uint32(at)))
+	if size-1 >= 8 {
+		return cutLongNumber(in, at)
 	}
-	if string(b[:2]) != "$1" || b[2]-'7' > 2 || string(b[3:5]) != "\r\n" { // an id nearly always has 17 to 19 digits
+	word := b.Uint64(at + 4)
+	n, ok := firstDigits(word, size)
+	if !ok || b.Uint16(at+4+int(size)) != lineEnd || byte(word) == '0' && size > 1 {
+		return 0, 0
+	}
+	return n, at + 6 + int(size)
+}
+
+// cutLongNumber is cutNumber for an id, which nearly always has 17 to 19 digits.
+func cutLongNumber(in []byte, at int) (n uint64, next int) {
+	if at == 0 || at+len("$19\r\n1234567890123456789\r\n") > len(in) {
 		return cutLastNumber(in, at)
 	}
-	first := int(b[2]-'6') & 3
-	high, inHigh := cutDigits(le.Uint64(b[5:]) | 0xff<<(8*first))
-	middle, inMiddle := cutDigits(le.Uint64(b[5+first:]))
-	low, inLow := cutDigits(le.Uint64(b[13+first:]))
+	b := resp.UncheckedOf(in)
+	first := uint(bits.RotateLeft32(b.Uint32(at)-('$'|'1'<<8|'6'<<16|'\r'<<24), -16))
+	word := b.Uint64(at + 5)
+	if first-1 >= 3 || b.Uint16(at+3) != lineEnd || byte(word) == '0' {
+		return cutLastNumber(in, at)
+	}
+	high, highOK := firstDigits(word, first)
+	at += 5 + int(first)
+	middle, middleOK := firstDigits(b.Uint64(at), 8)
+	low, lowOK := firstDigits(b.Uint64(at+8), 8)
 	n = (high*wordLimit+middle)*wordLimit + low
-	if int(inHigh+inMiddle+inLow) != 16+first || b[5] == '0' || n > math.MaxInt64 || le.Uint16(b[21+first:]) != lineEnd {
-		return 0, 0, 0
+	if !highOK || !middleOK || !lowOK || n > math.MaxInt64 || b.Uint16(at+16) != lineEnd {
+		return 0, 0
 	}
-	return n, 16 + first, at + 23 + first
+	return n, at + 18
+}
+
+// firstDigits reads the first 1 to 8 bytes of a word as digits.
+func firstDigits(word uint64, count uint) (n uint64, ok bool) {
+	word = (word ^ zeros) << (-8 * int(count) & 63)
+	return valueOf(word), notDigits(word) == 0
 }
 
 // cutLastNumber is cutNumber for any length, and at the very end of the input.
-func cutLastNumber(in []byte, at int) (n uint64, digits, next int) {
+func cutLastNumber(in []byte, at int) (n uint64, next int) {
 	var arg [1][]byte
 	if at != 0 {
 		next = resp.CutShortStrings(in, at, arg[:])
 	}
 	if n, ok := Number(arg[0]); ok && next != 0 {
-		return n, len(arg[0]), next
+		return n, next
 	}
-	return 0, 0, 0
+	return 0, 0
 }
 
 // AppendDone is Answer.Append for one that is Done, given the digits of its tag.

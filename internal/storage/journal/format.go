@@ -109,7 +109,8 @@ type contents struct {
 }
 
 func (c *contents) list(p record.PartitionID, itemBytes int) {
-	c.listings = le.AppendUint32(le.AppendUint16(c.listings, uint16(p)), uint32(itemBytes))
+	n := uint32(itemBytes)
+	c.listings = append(c.listings, byte(p), byte(p>>8), byte(n), byte(n>>8), byte(n>>16), byte(n>>24))
 }
 
 // listing returns the partition and size of the i-th item.
@@ -141,8 +142,12 @@ func (b *batch) start(seed uint32) {
 
 func (b *batch) grow(more int) {
 	if len(b.bytes)+more > cap(b.bytes) {
-		b.bytes = host.AppendLong(host.AlignedBuffer(2*len(b.bytes)+more), b.bytes)
+		b.move(more)
 	}
+}
+
+func (b *batch) move(more int) {
+	b.bytes = host.AppendLong(host.AlignedBuffer(2*len(b.bytes)+more), b.bytes)
 }
 
 // add takes entries that are laid end to end. The last of them ends with tail.
@@ -150,13 +155,16 @@ func (b *batch) add(head, tail []byte) {
 	for len(head) > 0 {
 		partition, size := frame.Measure(head)
 		b.grow(itemChecksumBytes + size)
-		start := len(b.bytes) + itemChecksumBytes
-		if b.bytes = append(b.bytes[:start], head[:min(size, len(head))]...); size > len(head) {
-			b.bytes = host.AppendLong(b.bytes, tail)
+		start := len(b.bytes)
+		b.bytes = b.bytes[:start+itemChecksumBytes+size]
+		item := b.bytes[start:]
+		entry := item[itemChecksumBytes:]
+		n := copy(entry, head)
+		if head = head[n:]; n < size {
+			host.AppendLong(entry[:n], tail)
 		}
-		le.PutUint32(b.bytes[start-itemChecksumBytes:], blockfile.Checksum(b.contents.seed, b.bytes[start:]))
-		b.contents.list(partition, itemChecksumBytes+size)
-		head = head[min(size, len(head)):]
+		le.PutUint32(item, blockfile.Checksum(b.contents.seed, entry))
+		b.contents.list(partition, len(item))
 	}
 }
 
