@@ -29,7 +29,8 @@ type Errand struct {
 	// Glances says that it is a glance, and Shares that its reply will share a gate too.
 	Glances, Shares bool
 
-	givenUp bool
+	givenUp    bool
+	hasSegment bool // the step that asks for that has nothing more to do
 }
 
 // recordOverheadBytes is a guess at what a command's record holds beyond its request.
@@ -63,7 +64,7 @@ func LookAhead(errands []*Errand) {
 	}
 	for _, e := range errands {
 		if keys := e.lock(); keys != nil {
-			keys.PrefetchDirectory(&e.Lookahead, e.Key)
+			e.hasSegment = keys.PrefetchDirectory(&e.Lookahead, e.Key) && e.Bytes == 0
 			if e.Bytes > 0 {
 				e.Copy.log.PrefetchRoom(e.Bytes + recordOverheadBytes)
 				e.Copy.tables.IDs.PrefetchID(e.ID)
@@ -73,6 +74,9 @@ func LookAhead(errands []*Errand) {
 		}
 	}
 	for _, e := range errands {
+		if e.hasSegment {
+			continue
+		}
 		if keys := e.lock(); keys != nil {
 			keys.PrefetchSegment(&e.Lookahead)
 			if e.Bytes > 0 {

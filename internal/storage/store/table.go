@@ -20,8 +20,9 @@ const (
 //
 // The table owns one reference to each entry in it.
 type table struct {
-	directory  []*segment // nil when there are no keys
-	depth      uint8      // the directory has 1<<depth elements
+	directory  []*segment  // nil when there are no keys
+	room       [4]*segment // holds a small directory, which spares each lookup a page
+	depth      uint8       // the directory has 1<<depth elements
 	count      int
 	expiring   int
 	sweep      sweep
@@ -90,7 +91,7 @@ func (t *table) insert(p position, v Value) {
 	for p.segment == nil || p.segment.isFull() {
 		switch g := p.segment; {
 		case g == nil:
-			t.directory = []*segment{{}}
+			t.directory = append(t.room[:0], new(segment))
 			t.directory[0].allocate(t.mem, 0)
 		case g.size < maxSlots:
 			g.resize(t.mem)
@@ -122,6 +123,9 @@ func (t *table) doubleDirectory() {
 	for i := range doubled {
 		doubled[i] = t.directory[i/2]
 	}
+	if clear(t.room[:]); len(doubled) <= len(t.room) {
+		doubled = append(t.room[:0], doubled...)
+	}
 	t.directory, t.depth = doubled, t.depth+1
 }
 
@@ -151,7 +155,7 @@ func (t *table) remove(p position) {
 	switch {
 	case t.count == 0:
 		g.free(t.mem)
-		t.directory, t.depth = nil, 0
+		t.directory, t.room, t.depth = nil, [len(t.room)]*segment{}, 0
 	case g.count < g.size/4:
 		g.resize(t.mem)
 	}
