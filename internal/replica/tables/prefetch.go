@@ -47,9 +47,22 @@ func (q *requester) prefetchReplies() {
 	}
 }
 
-// PrefetchRun takes the last three steps for the records of a run, which are about to be noted.
+// PrefetchFew is the second step for all ids, if they are few.
+func (rs *IDs) PrefetchFew() {
+	if slots := rs.byID.slots; len(slots) == leastSlots {
+		prefetch.Read(&slots[0], leastSlots*int(unsafe.Sizeof(slot{})))
+	}
+}
+
+// PrefetchRun takes the remaining steps for the records of a run, which are about to be noted.
 func (rs *IDs) PrefetchRun(run record.Run) {
-	if len(rs.byID.slots) == leastSlots { // so few are soon all in the cache
+	if slots := rs.byID.slots; len(slots) == leastSlots {
+		for i := range slots {
+			slots[i].q.prefetch()
+		}
+		for i := range slots {
+			slots[i].q.prefetchReplies()
+		}
 		return
 	}
 	var ids [64]record.RequestID

@@ -58,8 +58,8 @@ type Frame struct {
 type Owner interface {
 	// Post is called on the lane's thread, with no lock held.
 	Post()
-	// Prefetch says that Post is about to be called.
-	Prefetch()
+	// Prefetch says that Post is about to be called. It is called twice, so that it can follow what it first asked for.
+	Prefetch(again bool)
 }
 
 // Progress is how far a frame had come at one moment.

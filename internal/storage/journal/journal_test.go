@@ -59,7 +59,7 @@ type receipt struct {
 	number record.Index
 }
 
-func (receipt) Prefetch() {}
+func (receipt) Prefetch(bool) {}
 
 func (r receipt) Post() {
 	if r.number != r.synced+1 {
