@@ -2,12 +2,14 @@ package exec
 
 import (
 	"slices"
+	"unsafe"
 
 	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/invariant"
 	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/platform/prefetch"
 	"example.com/baton/internal/replica/partition"
 )
 
@@ -88,6 +90,12 @@ func (r *replies) Stamp(now host.Instant) {
 	for ; r.Stamped < len(r.Held); r.Stamped++ {
 		r.Held[r.Stamped].Stamp(now)
 	}
+}
+
+// PrefetchHeld says that Release is about to be called.
+func (r *replies) PrefetchHeld() {
+	held := r.Held[r.Head:]
+	prefetch.Write(unsafe.SliceData(held), min(len(held), partition.GroupSize)*int(unsafe.Sizeof(HeldReply{})))
 }
 
 // Release opens what gates it can. Pass a time read after their commands ran.
