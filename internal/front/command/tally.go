@@ -37,6 +37,9 @@ func (t *Tally) CalledShort(s *Spec) {
 	t.short++
 }
 
+// WentShort says that so many calls, which are counted already, have taken the short way.
+func (t *Tally) WentShort(calls int) { t.short += uint64(calls) }
+
 // Glanced is CalledShort and Looked, for a read of one key.
 func (t *Tally) Glanced(s *Spec, found bool) {
 	t.CalledShort(s)

@@ -2,6 +2,7 @@ package exec
 
 import (
 	"bytes"
+	"slices"
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/front/command"
@@ -22,7 +23,7 @@ import (
 
 // Plain runs jobs the short way. It belongs to a worker.
 type Plain struct {
-	// Job is the next for Run. Only its Steps, Slot, Exec and Numbered are to be set.
+	// Job is the next for Run. Only its Steps, Slot, Exec, Tagged and Numbered are to be set.
 	Job Job
 	// Gate is that of the last reply, unless that shares one. Awaited then says what for.
 	Gate    partition.Gate
@@ -54,6 +55,15 @@ func (s *surprise) Publish(record.Message) (int, string) {
 // IsPlain reports whether a command may be a step on the short way.
 func IsPlain(spec *command.Spec) bool {
 	return spec.Scope == command.Keyed && !spec.Blocks() && !spec.Sweeps() || spec.Scope == command.Script
+}
+
+// MostPlainSteps bounds a transaction on the short way, and MostPlainScripts its scripts.
+const MostPlainSteps, MostPlainScripts = 16, 4
+
+// IsPlain reports whether a transaction's steps may be tried on the short way.
+func (j *Job) IsPlain() bool {
+	unfit := func(st Step) bool { return !IsPlain(st.Spec) || st.BadKeys != "" }
+	return len(j.Steps) <= MostPlainSteps && j.scripts() <= MostPlainScripts && !slices.ContainsFunc(j.Steps, unfit)
 }
 
 // Open is for the requests that an executor has just read, which may take the short way if it IsOpen.
@@ -165,11 +175,15 @@ func (p *Plain) Run(client *command.Client, e *partition.Errand) (done bool) {
 	if w.sampler.skip--; sampled {
 		p.x.noteSample(j, client, int(e.Copy.ID()), began)
 	}
-	for i := range j.Steps {
-		w.tally.CalledShort(j.Steps[i].Spec)
-	}
 	if j.Exec {
 		w.tally.CalledShort(j.spec())
+	}
+	if j.Exec && !j.Tagged { // a session counts them as it queues them
+		w.tally.WentShort(len(j.Steps))
+		return true
+	}
+	for i := range j.Steps {
+		w.tally.CalledShort(j.Steps[i].Spec)
 	}
 	return true
 }
@@ -198,7 +212,7 @@ func (p *Plain) runSteps(client *command.Client, t *partition.Txn, e *partition.
 // outgrows reports whether a buffer has grown by memory that the allowance should have been asked for.
 func outgrows(buf, before []byte) bool { return cap(buf) > max(cap(before), SmallBytes) }
 
-// missesScript reports whether a job may have named a script that the node lacks. On a link it must then not run at all.
+// missesScript reports whether a job may have named a script that the node lacks. A transaction, or a link's job, must then not run at all.
 func missesScript(j *Job, reply []byte) bool {
-	return (j.Exec || reply[0] == '-') && j.HasScript() && bytes.Contains(reply, []byte(command.ErrTextNoScript))
+	return (j.Exec || j.Tagged && reply[0] == '-') && j.HasScript() && bytes.Contains(reply, []byte(command.ErrTextNoScript))
 }

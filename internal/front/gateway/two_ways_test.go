@@ -246,6 +246,11 @@ func TestDirectClientsTakeTheShortWay(t *testing.T) {
 			c.says("SET shop:{a} v", "+OK", "GET shop:{a}", `$"v"`, "GET {a}", "-NOPERM…", "EVAL return(1) 1 shop:{a}", ":1")
 		}
 	})
+	allBefore, shortBefore := w.calls()
+	c.says("MULTI", "+OK", "SET shop:{a} w", "+QUEUED", "GET shop:{a}", "+QUEUED", "EXEC", `*[+OK $"w"]`)
+	if all, short := w.calls(); all-allBefore != 3 || short-shortBefore != 3 {
+		t.Errorf("%d of a transaction's %d calls took the short way, want 3 of 3", short-shortBefore, all-allBefore)
+	}
 }
 
 // The keys of a pipeline are looked ahead to before its SELECT has run.
