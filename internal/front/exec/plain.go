@@ -57,8 +57,11 @@ func IsPlain(spec *command.Spec) bool {
 	return spec.Scope == command.Keyed && !spec.Blocks() && !spec.Sweeps() || spec.Scope == command.Script
 }
 
-// MostPlainSteps bounds a transaction on the short way, and MostPlainScripts its scripts.
-const MostPlainSteps, MostPlainScripts = 16, 4
+// The bounds of a transaction on the short way.
+const (
+	MostPlainSteps   = 16
+	MostPlainScripts = 4
+)
 
 // IsPlain reports whether a transaction's steps may be tried on the short way.
 func (j *Job) IsPlain() bool {

@@ -84,13 +84,19 @@ func (u Unchecked) at(offset, bytes int) unsafe.Pointer {
 }
 
 // Uint16 reads a little-endian number.
-func (u Unchecked) Uint16(at int) uint16 { return binary.LittleEndian.Uint16((*[2]byte)(u.at(at, 2))[:]) }
+func (u Unchecked) Uint16(at int) uint16 {
+	return binary.LittleEndian.Uint16((*[2]byte)(u.at(at, 2))[:])
+}
 
 // Uint32 reads a little-endian number.
-func (u Unchecked) Uint32(at int) uint32 { return binary.LittleEndian.Uint32((*[4]byte)(u.at(at, 4))[:]) }
+func (u Unchecked) Uint32(at int) uint32 {
+	return binary.LittleEndian.Uint32((*[4]byte)(u.at(at, 4))[:])
+}
 
 // Uint64 reads a little-endian number.
-func (u Unchecked) Uint64(at int) uint64 { return binary.LittleEndian.Uint64((*[8]byte)(u.at(at, 8))[:]) }
+func (u Unchecked) Uint64(at int) uint64 {
+	return binary.LittleEndian.Uint64((*[8]byte)(u.at(at, 8))[:])
+}
 
 // Bytes returns fewer than ShortBytes, which must not be the buffer's last.
 func (u Unchecked) Bytes(at, n int) []byte {
