@@ -24,6 +24,7 @@
 //	lender.go          steps 1 and 3 at a lender, and the home's answer to its question
 //	clerk.go           steps 3 and 4 at the home, and those questions
 //	reads.go           what takes the place of all four if it only reads
+//	glimpse.go         a short way for small reads, with sighting.go
 //	turns.go           how those that want the same keys take turns
 //	sharing.go         how those of one home share their loans instead
 //	message.go         what nodes say to each other; calls.go and wire.go carry it
@@ -55,14 +56,15 @@ type Office struct {
 	lead   *AgeLead
 	idle   []*runner
 
-	wires   map[partmap.NodeID]*wire
-	resting map[*loop.Task]uint64               // those in a rest, and the order in which they began it
-	looks   map[lookName]*looking               // that await their confirmation
-	backAt  map[record.PartitionID]host.Instant // when each lender last handed a petition back
-	lastTag uint64
-	news    *loop.Task
-	clerk   clerk
-	rounds  rounds
+	wires     map[partmap.NodeID]*wire
+	resting   map[*loop.Task]uint64               // those in a rest, and the order in which they began it
+	looks     map[lookName]*looking               // that await their confirmation
+	sightings map[lookName]*sighting              // that await their recheck
+	backAt    map[record.PartitionID]host.Instant // when each lender last handed a petition back
+	lastTag   uint64
+	news      *loop.Task
+	clerk     clerk
+	rounds    rounds
 
 	// These count the attempts that have ended. One that meets a failover counts as dropped, whatever became of it.
 	Committed, Dropped atomic.Uint64
@@ -71,7 +73,7 @@ type Office struct {
 // NewOffice returns a worker's.
 func NewOffice(env *exec.Env, w *exec.Worker, lead *AgeLead) *Office {
 	o := &Office{env: env, worker: w, lead: lead, wires: map[partmap.NodeID]*wire{}, resting: map[*loop.Task]uint64{}, looks: map[lookName]*looking{}}
-	o.backAt = map[record.PartitionID]host.Instant{}
+	o.backAt, o.sightings = map[record.PartitionID]host.Instant{}, map[lookName]*sighting{}
 	o.news = w.NewTask(o.followMap)
 	o.rounds.task = w.NewTask(o.rounds.beginTurn)
 	o.clerk.init(o)

@@ -53,6 +53,10 @@ func (o *Office) Serve(p record.PartitionID, message []byte, answer Answerer) {
 		o.confirm(lookName{f.Attempt(), p}, readToldUs(f), answer)
 		return
 	}
+	if kind(message[0]) == recheck {
+		o.recheck(lookName{f.Attempt(), p}, f.Number() == 1, answer)
+		return
+	}
 	r := o.newRunner()
 	s := service{r, answer}
 	if r.copy, r.verdict = r.Locate(o.env.Keeper(), p); r.copy == nil {
@@ -65,6 +69,9 @@ func (o *Office) Serve(p record.PartitionID, message []byte, answer Answerer) {
 		r.start(func() bool { return l.start(f) })
 	case look, hold:
 		l := &looking{lending: lending{service: s, kind: k}, holds: k == hold}
+		r.start(func() bool { return l.start(f) })
+	case sight:
+		l := &sighting{service: s}
 		r.start(func() bool { return l.start(f) })
 	case stake:
 		r.start(s.stake(f))

@@ -29,7 +29,9 @@ const (
 	stake                  // | attempt | age | use | keys |, answered with nothing once it is the transaction's turn, or else with notYet
 	unstake                // | age |, answered with nothing
 	asUser                 // | user | its password's digest | the rights that it needs | a message with a petition |, answered as that is. Older nodes call it malformed.
-	lendShared             // | the memory that it wants | sharedBytes | contended | a petition |. It needs format level 5.
+	lendShared             // | the memory that it wants | sharedBytes | contended | a petition |. It needs format level 5, as the rest do.
+	sight                  // a petition of a glimpse, for keys in any of the node's partitions. It has the command with only its first key. Answered as a look is.
+	recheck                // | attempt | whether the home still wants an answer |, answered with a grant that has only a ruling, and as its bytes how many slots have changed
 )
 
 const notYet = "not yet"
@@ -254,6 +256,10 @@ func readOrder(f *record.Fields) order {
 
 func encodeConfirmation(a record.Attempt, toldUs int64) []byte {
 	return record.AppendNumbers(a.Append([]byte{byte(confirm)}), uint64(toldUs))
+}
+
+func encodeRecheck(a record.Attempt, wanted bool) []byte {
+	return record.AppendNumbers(a.Append([]byte{byte(recheck)}), number(wanted))
 }
 
 func encodeStake(s *ledger.Stake) []byte {

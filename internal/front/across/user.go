@@ -12,11 +12,11 @@ import (
 // Each node has its own users. So a petition says whose it is, and the lender checks that login as the home has.
 
 func (k kind) isPetition() bool {
-	return k == lend || k == lendRoom || k == lendShared || k == look || k == hold
+	return k == lend || k == lendRoom || k == lendShared || k == look || k == hold || k == sight
 }
 
 // callAsUser is Office.call for a transaction's message to a lender.
-func (t *transaction) callAsUser(b *borrowing, message []byte, answer Answerer) {
+func (t *transaction) callAsUser(b *share, message []byte, answer Answerer) {
 	o, p, who := t.office, b.partition, t.req.Client.Labels()
 	if !who.LoggedIn || !kind(message[0]).isPetition() {
 		o.call(p, message, answer)

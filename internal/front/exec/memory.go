@@ -89,3 +89,8 @@ func ArgBytes(args [][]byte) (n int) {
 	}
 	return n
 }
+
+// RunBriefly runs a job in its caller's Txn, unless it would have to wait for a thread or for memory.
+func (x *Executor) RunBriefly(j *Job, t *partition.Txn) error {
+	return x.runMetered(j, &x.Call, t, command.QuickSteps)
+}

@@ -59,6 +59,19 @@ var _ = area([]bug{
 		name: "read-is-not-confirmed", test: "front/gateway.TestRandomHistoriesOfTransactionsWithSweepsFlushesAndShortLives", odds: unseen,
 		edits: []edit{{"front/across/reads.go", "l.grant.ruling = changed", ""}},
 	},
+	// So does a glimpse, which also heeds loans and gates.
+	{
+		name: "glimpse-is-not-rechecked", test: "front/gateway.TestAGlimpseSeesNoWriteWithoutAnEarlierOne", odds: unseen,
+		edits: []edit{{"front/across/sighting.go", "if !t.Unchanged(watches[:at.keys]) || isUnusual(t.Tx) {", "if isUnusual(t.Tx) {"}},
+	},
+	{
+		name: "glimpse-passes-a-loan", test: "front/gateway.TestAGlimpseGivesWayToALoan", odds: unseen,
+		edits: []edit{{"front/across/sighting.go", "\treturn t\n", "t.Tx.Held = nil\nreturn t\n"}},
+	},
+	{
+		name: "glimpse-passes-its-gates", test: "front/gateway.TestAGlimpseShowsNothingUnsaved", odds: unseen,
+		edits: []edit{{"front/across/sighting.go", "for ; len(s.slots) > 0;", "for ; len(s.slots) < 0;"}},
+	},
 	// A scan waits for the loans that are open at its start.
 	{
 		name: "scan-passes-a-loan", test: "front/gateway.TestRandomHistoriesOfTransactionsWithSweepsFlushesAndShortLives",
