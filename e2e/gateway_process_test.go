@@ -1,7 +1,10 @@
 package e2e_test
 
 import (
+	"bytes"
+	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -85,4 +88,40 @@ func TestAGatewayRefusesUnsafeOrUselessSettings(t *testing.T) {
 			t.Errorf("%s gave %v, want %q", flags, err, want)
 		}
 	}
+}
+
+// Records cut the commands anywhere.
+func TestPipelinesOverTLSTakeAGatewaysShortWay(t *testing.T) {
+	const pairs = 4000
+	c, ctx := newSecuredCluster(t), t.Context()
+	g := succeeds(c.StartGateway(ctx, append(tlsFlagsOf(c.authority), "--timeout", "30s")...))(t)
+	conn := dialRaw(t, g.Addr, c.tls)
+	conn.expect(t, "AUTH hush-default", "+OK")
+	conn.expect(t, "DEL seat:0", ":0")
+
+	random := rand.New(rand.NewPCG(1, 0))
+	var requests, want []byte
+	for i := range pairs {
+		key, value := fmt.Sprint("seat:", random.IntN(100)), fmt.Sprint(i, strings.Repeat("v", random.IntN(1<<random.IntN(12))))
+		requests = fmt.Appendf(requests, "*3\r\n$3\r\nSET\r\n$%d\r\n%s\r\n$%d\r\n%s\r\n*2\r\n$3\r\nGET\r\n$%[1]d\r\n%s\r\n", len(key), key, len(value), value)
+		want = fmt.Appendf(want, "+OK\r\n$%d\r\n%s\r\n", len(value), value)
+	}
+	for len(requests) > 0 {
+		requests = requests[succeeds(conn.Write(requests[:min(len(requests), 1+random.IntN(32<<10))]))(t):]
+	}
+	got := make([]byte, len(want))
+	if succeeds(io.ReadFull(conn.replies, got))(t); !bytes.Equal(got, want) {
+		t.Error("the replies are wrong")
+	}
+
+	request := succeeds(http.NewRequestWithContext(ctx, http.MethodGet, "https://"+g.HTTPAddr+"/metrics", nil))(t)
+	request.SetBasicAuth("", "hush-default")
+	soon(t, "most calls to be counted as short", func() bool {
+		response := succeeds((&http.Transport{TLSClientConfig: c.tls, DisableKeepAlives: true}).RoundTrip(request))(t)
+		defer response.Body.Close()
+		_, after, _ := strings.Cut(string(succeeds(io.ReadAll(response.Body))(t)), "\nbaton_gateway_short_way_calls_total ")
+		var short int
+		succeeds(fmt.Sscan(after, &short))(t)
+		return short > pairs
+	})
 }
