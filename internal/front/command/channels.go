@@ -35,6 +35,7 @@ func channelCommands() group {
 	return group{"pubsub", "Publish and subscribe", []*Spec{
 		listens("LISTEN.AS name", 2, "Names this connection, and closes the last one of that name."),
 		listens("LISTEN.FROM partition tag ask keys [branch record event [COPIES [PASS record signature]]]", -5, "Pushes what a partition has for this connection's topics. It is for gateways."),
+		listens("LISTEN.AGAIN partition tag ask [partition tag ask ...]", -4, "Repeats some LISTEN.FROMs, with new asks."),
 		listens("LISTEN.UNUSED partition", 2, "Pushes a pass for all of a database that has never been used."),
 		listens("LISTEN.OFF partition", 2, "Ends a LISTEN.FROM."),
 		listens("LISTEN.TO CHANNEL | PATTERN | SHARD name subscribers [LEFT | CAME listener serial ...] [WITHIN limits ...]", -4, "Says how many subscribers this connection has for a topic."),

@@ -48,6 +48,7 @@ var Commands = map[string]func(s *Ear, args [][]byte) (done bool){
 	"listen.as":     (*Ear).listenAs,
 	"listen.to":     (*Ear).listenTo,
 	"listen.from":   (*Ear).listenFrom,
+	"listen.again":  (*Ear).listenAgain,
 	"listen.off":    (*Ear).listenOff,
 	"listen.unused": (*Ear).listenUnused,
 	"listen.told":   (*Ear).listenTold,

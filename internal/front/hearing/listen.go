@@ -168,6 +168,23 @@ func (s *Ear) listenFrom(args [][]byte) bool {
 	return true
 }
 
+func (s *Ear) listenAgain(args [][]byte) bool {
+	w, asks := &exec.Words{Rest: args[1:]}, make([]hub.Ask, 0, min(len(args)/3, pubsub.MaxAsks))
+	for len(w.Rest) >= 3 && len(asks) < pubsub.MaxAsks {
+		asks = append(asks, hub.Ask{Partition: readPartition(w), Tag: w.Number(), Number: w.Number()})
+	}
+	l := s.listener(w)
+	if l == nil {
+		return true
+	}
+	if s.awaitsRoom(l) {
+		return false
+	}
+	s.hub.AskAgain(l, asks, s.x.Client.Limits)
+	s.x.Out.OK()
+	return true
+}
+
 // awaitsRoom holds back a listener whose pushes are unread, so that it does not ask for more.
 func (s *Ear) awaitsRoom(l *hub.Listener) bool {
 	full := l.Mailbox.Full()

@@ -42,12 +42,13 @@ type Hub struct {
 	signal     host.Signal // nil until the thread has started
 
 	// The rest is the thread's.
-	ready   *partition.Ready[*partition.Stream]
-	taps    map[record.PartitionID]*tap
-	due     []*tap
-	events  pubsub.Events
-	entries []*pubsub.Entry[*Listener]
-	hearers []*Listener
+	ready    *partition.Ready[*partition.Stream]
+	taps     map[record.PartitionID]*tap
+	due      []*tap
+	events   pubsub.Events
+	entries  []*pubsub.Entry[*Listener]
+	hearers  []*Listener
+	notified []*Listener // in this turn
 }
 
 // New returns a hub with no listeners. keeper returns nil until the node serves.
@@ -75,8 +76,9 @@ type Listener struct {
 	// awaitedSince is when a copy began to wait for it to say more, or host.Never.
 	awaitedSince host.Instant
 	// and these belong to its thread.
-	ears   map[record.PartitionID]*ear
-	limits *auth.Limits
+	ears    map[record.PartitionID]*ear
+	limits  *auth.Limits
+	notices []byte // see notify
 }
 
 // tap is a stream of one partition, and those who listen to it.
@@ -182,7 +184,10 @@ func (h *Hub) run() {
 				h.read(t)
 			}
 		}
-		if len(h.due) == 0 {
+		for _, l := range h.notified {
+			l.sendNotices()
+		}
+		if h.notified = nil; len(h.due) == 0 {
 			h.signal.Wait(host.Forever)
 		}
 	}
@@ -227,7 +232,7 @@ func (h *Hub) hear(l *Listener, q Hearing) {
 	}
 	t, begins := h.tapOf(q.Partition), e == nil
 	if t == nil {
-		l.Mailbox.Put((&pubsub.Notice{Word: pubsub.Retry, Partition: int(q.Partition), Tag: q.Tag}).Push())
+		h.notify(l, &pubsub.Notice{Word: pubsub.Retry, Partition: int(q.Partition), Tag: q.Tag})
 		return
 	}
 	if begins {
@@ -312,7 +317,7 @@ func (e *ear) tell(word pubsub.Word, ask uint64) {
 	if word == pubsub.At && e.notary != nil {
 		n.Signature = e.notary.sign(e.tap.Partition(), e.place.Record)
 	}
-	e.listener.Mailbox.Put(n.Push())
+	e.tap.hub.notify(e.listener, &n)
 }
 
 func (h *Hub) end(e *ear, why pubsub.Word) {
@@ -484,6 +489,7 @@ func (h *Hub) push(t *tap, place pubsub.Place, m *record.Message, r record.Recor
 				*push = e.heard(place, m, r)
 			}
 			e.place = place.After()
+			l.sendNotices()
 			l.Mailbox.Put(*push)
 		}
 	}

@@ -34,6 +34,47 @@ func (h *Hub) Listen(l *Listener, q Hearing, limits *auth.Limits) {
 	})
 }
 
+// Ask is one of those in a LISTEN.AGAIN.
+type Ask struct {
+	Partition   record.PartitionID
+	Tag, Number uint64
+}
+
+// AskAgain takes a LISTEN.AGAIN, as Listen does a LISTEN.FROM.
+func (h *Hub) AskAgain(l *Listener, asks []Ask, limits *auth.Limits) {
+	h.do(func() {
+		l.limits = limits
+		for _, a := range asks {
+			e := l.ears[a.Partition]
+			if e == nil || e.tag != a.Tag {
+				h.notify(l, &pubsub.Notice{Word: pubsub.Retry, Partition: int(a.Partition), Tag: a.Tag})
+				continue
+			}
+			e.notary = nil // its listener has a pass, which a later one would not better
+			h.hear(l, Hearing{Partition: a.Partition, Tag: a.Tag, Ask: a.Number, Keys: e.keys, Tracks: e.tracks})
+		}
+	})
+}
+
+// notify gathers a turn's notices for a listener, which may have one for each partition.
+func (h *Hub) notify(l *Listener, n *pubsub.Notice) {
+	const mostBytes = 16 << 10
+	if len(l.notices) == 0 {
+		h.notified = append(h.notified, l)
+	}
+	if l.notices = n.Append(l.notices); len(l.notices) >= mostBytes {
+		l.sendNotices()
+	}
+}
+
+// sendNotices must come before the hub's thread puts anything else in the mailbox.
+func (l *Listener) sendNotices() {
+	if len(l.notices) > 0 {
+		l.Mailbox.Put(&pubsub.Push{Bytes: l.notices})
+		l.notices = nil
+	}
+}
+
 // StopListening takes a LISTEN.OFF.
 func (h *Hub) StopListening(l *Listener, p record.PartitionID) {
 	h.mu.Lock()

@@ -63,6 +63,9 @@ func Detach(b []byte) (_ Mail, reply []byte) {
 // ArrivalTime is for how long a listener goes on saying that a subscriber CAME from another.
 const ArrivalTime = 2 * time.Second
 
+// MaxAsks is how many one LISTEN.AGAIN may have.
+const MaxAsks = 512
+
 // Word says what a Notice is.
 type Word string
 
@@ -106,13 +109,18 @@ type Notice struct {
 
 // Push encodes the notice.
 func (n *Notice) Push() *Push {
-	w := resp.Writer{Buf: make([]byte, 0, 128+len(n.Channel)+len(n.Payload)), Proto: 3}
+	return &Push{Bytes: n.Append(make([]byte, 0, 128+len(n.Channel)+len(n.Payload)))}
+}
+
+// Append is Push onto the bytes of others.
+func (n *Notice) Append(b []byte) []byte {
+	w := resp.Writer{Buf: b, Proto: 3}
 	if n.Word == Copies {
 		w.Push(3)
 		w.Simple(string(n.Word))
 		w.Int(int64(n.Partition))
 		w.Strings(n.Nodes...)
-		return &Push{Bytes: w.Buf}
+		return w.Buf
 	}
 	switch {
 	case n.Writer.Number != 0:
@@ -131,7 +139,7 @@ func (n *Notice) Push() *Push {
 		w.Int(int64(n.Writer.Number))
 	}
 	if n.Word == Heard {
-		return &Push{Bytes: Mail(w.Buf).With(&n.Message)}
+		return Mail(w.Buf).With(&n.Message)
 	}
 	for _, number := range [...]uint64{n.Tag, n.Ask, n.Branch} {
 		w.Int(int64(number))
@@ -139,7 +147,7 @@ func (n *Notice) Push() *Push {
 	if n.Signature != 0 {
 		w.Int(int64(n.Signature))
 	}
-	return &Push{Bytes: w.Buf}
+	return w.Buf
 }
 
 // Pass returns the one that the notice brings.

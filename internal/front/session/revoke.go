@@ -38,5 +38,5 @@ func (s *session) revoke() {
 // keepsLink reports whether a revoked link may send a command. Those that would listen, read or write have no effect.
 func keepsLink(spec *command.Spec) bool {
 	_, isTagged := tagged.VerbOf(spec)
-	return isTagged || slices.Contains([]string{"ping", "cluster|identity", "cluster|follow", "baton|gateway", "baton|confine", "once.load", "once.beat", "listen.as", "listen.to", "listen.from", "listen.off", "listen.unused", "listen.told"}, spec.Name)
+	return isTagged || slices.Contains([]string{"ping", "cluster|identity", "cluster|follow", "baton|gateway", "baton|confine", "once.load", "once.beat", "listen.as", "listen.to", "listen.from", "listen.again", "listen.off", "listen.unused", "listen.told"}, spec.Name)
 }

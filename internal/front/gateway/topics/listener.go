@@ -47,6 +47,7 @@ type listener struct {
 	dropped   []*member // that are still in the index
 	// wideWatches are the watches of wide topics (watch.go).
 	wideWatches []*Watch
+	again       []repeats // during run
 	backlog
 	moves
 }
@@ -56,10 +57,11 @@ type feed struct {
 	topics map[pubsub.Topic]bool // whose only source it is
 	keys   int                   // of them, those of key events
 
-	told []*link.Link // whose nodes know them
-	link *link.Link   // that it is read over, or nil
-	tag  uint64       // of its LISTEN.FROM there, or 0
-	open bool         // the node has answered under that tag
+	told  []*link.Link // whose nodes know them
+	link  *link.Link   // that it is read over, or nil
+	tag   uint64       // of its LISTEN.FROM there, or 0
+	open  bool         // the node has answered under that tag
+	terms terms        // of that LISTEN.FROM
 
 	grant *auth.Grant // of the last node that it was read from
 
@@ -77,6 +79,9 @@ type feed struct {
 	pause   time.Duration
 	retryAt host.Instant
 }
+
+// terms are what a feed asks to hear, besides messages.
+type terms struct{ keys, tracks bool }
 
 // listening returns an account's listener, which it makes for the first subscriber.
 func listening(a *link.Nodes) *listener {
@@ -228,11 +233,14 @@ func (l *listener) run() {
 			active.NoteDemand()
 		case a.Now < f.retryAt:
 			l.task.RunBy(f.retryAt)
+		case f.owed && !refresh && l.mayRepeat(f):
+			l.repeat(p)
 		case f.tag == 0 || f.owed:
 			l.ask(p, active)
 		}
 		l.vouch(p)
 	}
+	l.sendRepeats()
 }
 
 // leave takes a feed off its link, if it has one.
@@ -252,7 +260,7 @@ func (l *listener) ask(p int, to *link.Link) {
 	if l.serial++; f.tag == 0 {
 		f.tag = l.serial
 	}
-	f.link, f.owed = to, false
+	f.link, f.owed, f.terms = to, false, l.termsOf(f)
 	words, ask := []string{"LISTEN.FROM"}, l.serial
 	if len(f.waiting) == 0 && f.watches == 0 {
 		ask = 0 // which spares an idle node the renewal of its leases
@@ -329,7 +337,9 @@ func (l *listener) actOn(from *link.Link, n *pubsub.Notice) (done bool) {
 		if f.open, f.branch, f.pause = true, n.Branch, 0; f.place.Before(n.Place) {
 			f.place = n.Place
 		}
-		f.pass = n.Pass()
+		if n.Signature != 0 {
+			f.pass = n.Pass()
+		}
 		f.answer(n.Ask)
 		l.assure(f, n.Ask)
 	case n.Word == pubsub.Flushed:
