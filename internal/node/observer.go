@@ -1,6 +1,8 @@
 package node
 
 import (
+	"iter"
+	"maps"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -78,7 +80,7 @@ func (m *member) startObserving() {
 }
 
 func (m *member) observe(last *observation) *observation {
-	o := &observation{at: m.host.Now(), stats: m.server.Stats(), usage: m.usage(), paces: map[record.PartitionID]pace{}}
+	o := &observation{at: m.host.Now(), stats: m.server.Stats(), usage: maps.Collect(m.usage), paces: map[record.PartitionID]pace{}}
 	seconds := float32(o.at.Sub(last.at).Seconds())
 	for p, u := range o.usage {
 		o.paces[p] = last.paces[p].update(u, o.at)
@@ -90,7 +92,7 @@ func (m *member) observe(last *observation) *observation {
 			ReadRate: float32(reads.Total-last.stats.Reads.Total) / seconds, ReadP99: float32(reads.Quantile(0.99, last.stats.Reads).Seconds()),
 			WriteRate: float32(writes.Total-last.stats.Writes.Total) / seconds, WriteP99: float32(writes.Quantile(0.99, last.stats.Writes).Seconds()),
 		},
-		MemoryBytes: m.env.DataBytes() / copies, MemoryLimit: m.limits().MemoryLimit / copies, Databases: m.databases(o.usage),
+		MemoryBytes: m.env.DataBytes() / copies, MemoryLimit: m.limits().MemoryLimit / copies, Databases: m.databases(maps.All(o.usage)),
 		Counts: m.counts(&traffic),
 	}
 	for p := range o.usage {
@@ -100,20 +102,19 @@ func (m *member) observe(last *observation) *observation {
 }
 
 // usage describes the copies that the node serves. A hung node reports none, as in actives.
-func (m *member) usage() map[record.PartitionID]partition.Usage {
-	usage, view := map[record.PartitionID]partition.Usage{}, m.view.Load()
+func (m *member) usage(yield func(record.PartitionID, partition.Usage) bool) {
+	view := m.view.Load()
 	for _, c := range m.keeper.Copies.All() {
 		if view.Entries[c.ID()].Active != m.endpoint.Member || m.hung() {
 			continue
 		}
-		if u, leads := c.Usage(); leads {
-			usage[c.ID()] = u
+		if u, leads := c.Usage(); leads && !yield(c.ID(), u) {
+			return
 		}
 	}
-	return usage
 }
 
-func (m *member) databases(usage map[record.PartitionID]partition.Usage) []admin.KeyCount {
+func (m *member) databases(usage iter.Seq2[record.PartitionID, partition.Usage]) []admin.KeyCount {
 	var t admin.Totals
 	for p, u := range usage {
 		t.AddKeys(m.env.Settings.DatabaseOf(p), admin.KeyCount{Keys: int64(u.Keys), Expiring: int64(u.Expiring)})
@@ -171,7 +172,7 @@ func (n *Node) Info() command.Info {
 		Clients: s.Connections, Blocked: s.Blocked, MaxClients: n.limits().MaxConnections, Connections: s.Accepted, Traffic: n.server.Traffic(), Data: data,
 	}
 	if m := n.member.Load(); m != nil {
-		data.MemoryBytes, data.Databases, data.Counts = m.env.DataBytes(), m.databases(m.usage()), m.counts(&info.Traffic)
+		data.MemoryBytes, data.Databases, data.Counts = m.env.DataBytes(), m.databases(m.usage), m.counts(&info.Traffic)
 	}
 	return info
 }
@@ -184,7 +185,7 @@ func (m *member) counts(t *command.Traffic) admin.Counts {
 // for which the expirers have had work is exact, but both are too long if anything.
 func (m *member) expiryLag() (lag time.Duration) {
 	now := m.host.Now()
-	for p, u := range m.usage() {
+	for p, u := range m.usage {
 		since, overdueMs := m.expirers[int(p)%len(m.expirers)].behindSince.Load(), m.ClockMs(now)-u.NextDeadline
 		if since != 0 && u.NextDeadline != 0 && overdueMs > 0 {
 			lag = max(lag, min(now.Sub(host.Instant(since)), time.Duration(overdueMs)*time.Millisecond))

@@ -196,15 +196,24 @@ func findBit(s []byte, from, to int, on bool) int {
 	return to
 }
 
-// foldWords combines a string into the start of a result.
-func foldWords(result, s []byte, op func(a, b uint64) uint64) {
+// foldBits combines a string into the start of a result, by OR or else by AND.
+func foldBits(result, s []byte, or bool) {
 	order := binary.LittleEndian
-	for ; len(s) >= 8; result, s = result[8:], s[8:] {
-		order.PutUint64(result, op(order.Uint64(result), order.Uint64(s)))
+	for ; len(s) >= 32 && len(result) >= 32; result, s = result[32:], s[32:] {
+		for i := 0; i < 32; i += 8 {
+			order.PutUint64(result[i:], fold(order.Uint64(result[i:]), order.Uint64(s[i:]), or))
+		}
 	}
 	for i, b := range s {
-		result[i] = byte(op(uint64(result[i]), uint64(b)))
+		result[i] = fold(result[i], b, or)
 	}
+}
+
+func fold[T byte | uint64](a, b T, or bool) T {
+	if or {
+		return a | b
+	}
+	return a & b
 }
 
 // combineBits returns the result of a BITOP, which is as long as the longest source.
@@ -212,16 +221,18 @@ func combineBits(op []byte, sources [][]byte) []byte {
 	slices.SortFunc(sources, func(a, b []byte) int { return len(a) - len(b) })
 	first, result := sources[0], make([]byte, len(sources[len(sources)-1]))
 	if Is(op, "not") {
-		foldWords(result, first, func(_, b uint64) uint64 { return ^b })
+		for at := 0; at < len(first); {
+			at += subtle.XORBytes(result[at:], first[at:], allBits)
+		}
 		return result
 	}
 	copy(result, first)
 	for _, s := range sources[1:] {
 		switch {
 		case Is(op, "and"):
-			foldWords(result, s[:len(first)], func(a, b uint64) uint64 { return a & b })
+			foldBits(result, s[:len(first)], false)
 		case Is(op, "or"):
-			foldWords(result, s, func(a, b uint64) uint64 { return a | b })
+			foldBits(result, s, true)
 		default:
 			subtle.XORBytes(result, result, s)
 		}

@@ -320,3 +320,17 @@ func BenchmarkCommand(b *testing.B) {
 		})
 	}
 }
+
+// Clients send these as they connect, and a crowd of them must not keep a worker busy.
+func TestDescriptionsOfAllCommandsAreBuiltOnce(t *testing.T) {
+	n := newNode(t)
+	for _, request := range [][]string{{"command"}, {"command", "docs"}} {
+		args := toArgs(request)
+		spec, _ := command.Lookup(args)
+		c := n.newCall(args)
+		n.do(request...)
+		if count := testing.AllocsPerRun(10, func() { n.out.Buf = n.out.Buf[:0]; spec.Run(c) }); count > 0 {
+			t.Errorf("%s takes %v allocations", request, count)
+		}
+	}
+}

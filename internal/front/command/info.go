@@ -49,7 +49,7 @@ func info(c *Call) {
 		{"Cluster", []figure{{"cluster_enabled", c.ifCluster("1", "0")}}},
 		{"Keyspace", keyspace},
 	}
-	var parts []string
+	text := make([]byte, 0, 1024)
 	for _, section := range sections {
 		title := strings.ToLower(section.title)
 		usual := title != "commandstats"
@@ -58,13 +58,15 @@ func info(c *Call) {
 		})) {
 			continue
 		}
-		text := "# " + section.title + "\r\n"
-		for _, f := range section.figures {
-			text += fmt.Sprintf("%s:%v\r\n", f.name, f.value)
+		if len(text) > 0 {
+			text = append(text, "\r\n"...)
 		}
-		parts = append(parts, text)
+		text = fmt.Appendf(text, "# %s\r\n", section.title)
+		for _, f := range section.figures {
+			text = fmt.Appendf(text, "%s:%v\r\n", f.name, f.value)
+		}
 	}
-	c.Out.Verbatim(strings.Join(parts, "\r\n"))
+	c.Out.Verbatim(string(text))
 }
 
 // keyFigures leaves out the databases in which the user may not see every key.
