@@ -93,6 +93,7 @@ var _ = area([]bug{
 	// A lone node's first message waits for the subscriptions that its reads may have passed.
 	{
 		name: "first-message-passes-a-subscription", test: "front/gateway.TestALoneNodesFirstMessageFollowsASubscriptionThatAReadHasPassed",
+		odds:  unseen,
 		edits: []edit{{"front/session/first_message.go", "if !left || now", "if !left || holds || now"}},
 	},
 	// A transaction's mail waits until its record is saved.
