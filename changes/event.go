@@ -144,9 +144,10 @@ const (
 	// OpRename gives Key the value and deadlines of the key that Value names, in place of any that it had. An OpDelete of
 	// that key follows. It comes only for a very large value, and only if Config.Prefixes cover both names.
 	OpRename
+	OpEvict // removes the key of a cache to make room. A consumer that does not accept it gets an OpDelete.
 )
 
-var opNames = []string{"put", "patch", "touch", "delete", "expire", "clear", "overwrite", "cut", "touch-fields", "expire-fields", "rename"}
+var opNames = []string{"put", "patch", "touch", "delete", "expire", "clear", "overwrite", "cut", "touch-fields", "expire-fields", "rename", "evict"}
 
 func (o Op) String() string { return nameOf(opNames, o) }
 

@@ -18,7 +18,7 @@ var folders = strings.Fields("format platform storage cluster replica control fr
 // layers lists the packages that run inside a node, lowest first. Each may import only lower layers.
 var layers = []string{
 	"platform/pulse",
-	"format platform/host platform/huge platform/invariant platform/poison replica/admit",
+	"format platform/host platform/huge platform/invariant platform/poison replica/admit storage/eviction",
 	"cluster/admin cluster/timing front/resp front/script/codegen front/sketch platform/prefetch platform/rank platform/stats storage/record storage/store/arena",
 	"control/detect cluster/partmap front/auth front/once front/script front/trail platform/allowance platform/diskguard platform/loop platform/scheduler storage/blockfile storage/store",
 	"front/audit storage/clockfile storage/frame storage/spare storage/timeline",

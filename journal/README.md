@@ -81,6 +81,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [late-pipeline-tails](late-pipeline-tails.md): Keeping go-redis from repeating a write that arrives late in a refused pipeline
 - [sweeps](sweeps.md): Scans that miss no key while partitions move
 - [client-settings](client-settings.md): Getting stock cluster clients off a frozen node
+- [eviction](eviction.md): How a cache chooses its keys, and yields memory to other writes
 - [client-caching](client-caching.md): Client-side caching: where the table lives, and what keeps a cache right
 - [client-library](client-library.md): One Go client library, in a module with no requirements
 

@@ -121,7 +121,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."}
       - alert: BatonDatabaseNearLimit
-        expr: max by (job, database) (baton_database_memory_bytes / baton_database_memory_limit_bytes) > 0.8
+        expr: max by (job, database) (baton_database_memory_bytes / baton_database_memory_limit_bytes unless baton_database_evicts == 1) > 0.8
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "Database {{ $labels.database }} uses {{ $value | humanizePercentage }} of its limit."}

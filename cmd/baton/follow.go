@@ -56,7 +56,7 @@ Only its own user may write there, and Redis must be empty, or sealed by an impo
 	flags.IntSliceVar(&opts.Databases, "database", nil, "these databases, and not just database 0")
 	flags.IntSliceVar(&opts.Partitions, "partition", nil, "only these partitions of database 0")
 	flags.StringArrayVar(&opts.Prefixes, "prefix", nil, "only keys that start with this; may be repeated")
-	accept := flags.StringSlice("accept", nil, "later ops and types that the reader handles: overwrite, cut, touch-fields, expire-fields, rename, stream")
+	accept := flags.StringSlice("accept", nil, "later ops and types that the reader handles: overwrite, cut, touch-fields, expire-fields, rename, evict, stream")
 	flags.StringVar(&opts.PositionFile, "position-file", "", "resume from this file, and keep it up to date")
 	flags.StringVar(&opts.Name, "name", "", "join this named consumer, whose positions the cluster keeps")
 	flags.TextVar(&opts.IfUnsure, "if-unsure", changes.Unsure, "with --from now, the `past` of a name that a restore may have lost: refuse, new or lost")

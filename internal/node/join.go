@@ -68,7 +68,10 @@ func (n *Node) create(q *admin.Init) error {
 		if d.Number < 1 || d.Number >= partmap.Databases || q.History == "" {
 			return fmt.Errorf("only a restore brings databases, and they run from 1 to %d", partmap.Databases-1)
 		}
-		m.SetDatabases([]partmap.DatabaseRow{{Number: d.Number, Is: partmap.Database{Restored: true, MemoryLimit: d.MemoryLimit}}})
+		if err := d.Evicts.Check(); err != nil {
+			return err
+		}
+		m.SetDatabases([]partmap.DatabaseRow{{Number: d.Number, Is: partmap.Database{Restored: true, MemoryLimit: d.MemoryLimit, Evicts: d.Evicts}}})
 	}
 	if n.entering.Swap(true) {
 		return errInCluster

@@ -87,6 +87,7 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 		m.collectActives(e)
 		m.collectLoans(e)
 		counter(e, "expired_keys_total", "Keys that expired in this node's actives.", m.env.Arena.Expired())
+		counter(e, "evicted_keys_total", "Keys that this node's actives evicted.", m.env.Arena.Evicted())
 		gauge(e, "expiry_lag_seconds", "The longest that a key which is due may have waited for its expiry.", m.expiryLag().Seconds())
 	}
 }
@@ -205,8 +206,9 @@ func (m *member) collectDatabase(e emitter, active *partition.Info) {
 	view := m.view.Load()
 	if n := view.DatabaseOf(active.Partition); n != 0 {
 		gauge(e, "database_memory_bytes", "Memory of one copy of a database above 0 that is active here.", active.Bytes, "database", strconv.Itoa(n))
-		if limit := view.Database(n).MemoryLimit; limit != 0 {
-			gauge(e, "database_memory_limit_bytes", "The limit on that.", limit, "database", strconv.Itoa(n))
+		if is := view.Database(n); is.MemoryLimit != 0 {
+			gauge(e, "database_memory_limit_bytes", "The limit on that.", is.MemoryLimit, "database", strconv.Itoa(n))
+			gauge(e, "database_evicts", "1 if it evicts at that limit.", oneIf(is.Evicts != ""), "database", strconv.Itoa(n))
 		}
 	}
 }

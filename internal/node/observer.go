@@ -15,6 +15,7 @@ import (
 	"example.com/baton/internal/front/session"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/eviction"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -93,7 +94,7 @@ func (m *member) observe(last *observation) *observation {
 			WriteRate: float32(writes.Total-last.stats.Writes.Total) / seconds, WriteP99: float32(writes.Quantile(0.99, last.stats.Writes).Seconds()),
 		},
 		MemoryBytes: m.env.DataBytes() / copies, MemoryLimit: m.limits().MemoryLimit / copies, Databases: m.databases(maps.All(o.usage)),
-		Counts: m.counts(&traffic),
+		Counts: m.counts(&traffic), Evicts: m.evictions(),
 	}
 	for p := range o.usage {
 		o.totals.Covers += admin.Share(int(p))
@@ -173,12 +174,25 @@ func (n *Node) Info() command.Info {
 	}
 	if m := n.member.Load(); m != nil {
 		data.MemoryBytes, data.Databases, data.Counts = m.env.DataBytes(), m.databases(m.usage), m.counts(&info.Traffic)
+		data.Evicts = m.evictions()
 	}
 	return info
 }
 
 func (m *member) counts(t *command.Traffic) admin.Counts {
-	return admin.Counts{Hits: t.Hits, Misses: t.Misses, Expired: m.env.Arena.Expired()}
+	return admin.Counts{Hits: t.Hits, Misses: t.Misses, Expired: m.env.Arena.Expired(), Evicted: m.env.Arena.Evicted()}
+}
+
+func (m *member) evictions() (policies map[int]eviction.Policy) {
+	for number, d := range m.view.Load().Databases {
+		if d.Evicts != eviction.None {
+			if policies == nil {
+				policies = map[int]eviction.Policy{}
+			}
+			policies[number] = d.Evicts
+		}
+	}
+	return policies
 }
 
 // expiryLag bounds how long a key that is due has waited for its expiry. Neither the earliest deadline nor the time

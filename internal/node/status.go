@@ -149,7 +149,9 @@ func composeStatus(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Cens
 			s.Partitions = append(s.Partitions, row)
 		} else {
 			info := cmp.Or(infos[p], &partition.Info{})
-			s.Databases = append(s.Databases, admin.Database{Number: n, Keys: int64(info.Keys), MemoryBytes: info.Bytes, MemoryLimit: m.Database(n).MemoryLimit, Partition: row})
+			s.Databases = append(s.Databases, admin.Database{
+				Number: n, Keys: int64(info.Keys), MemoryBytes: info.Bytes, MemoryLimit: m.Database(n).MemoryLimit, Evicts: m.Database(n).Evicts, Partition: row,
+			})
 		}
 	}
 	addUnknownDatabases(s, m, censuses)

@@ -1,11 +1,16 @@
 package backup
 
-import "slices"
+import (
+	"slices"
+
+	"example.com/baton/internal/storage/eviction"
+)
 
 // Database is a database above 0 that was in use. It has one partition, numbered after those of database 0.
 type Database struct {
 	Number      int
-	MemoryLimit int64 `cbor:",omitempty"`
+	MemoryLimit int64           `cbor:",omitempty"`
+	Evicts      eviction.Policy `cbor:",omitempty"`
 	File        File
 }
 

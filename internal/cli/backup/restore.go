@@ -20,7 +20,7 @@ import (
 func (m *Manifest) Init(init admin.Init) (admin.Init, error) {
 	init.Partitions, init.History, init.Epoch, init.Backup = len(m.Files), m.History, uint32(m.Total().Epoch), m.ID.String()
 	for _, d := range m.Databases {
-		init.Databases = append(init.Databases, admin.RestoredDatabase{Number: d.Number, MemoryLimit: d.MemoryLimit})
+		init.Databases = append(init.Databases, admin.RestoredDatabase{Number: d.Number, MemoryLimit: d.MemoryLimit, Evicts: d.Evicts})
 	}
 	init.Bytes = make([]int64, slices.Max(m.partitions())+1)
 	for _, p := range m.partitions() {

@@ -97,7 +97,7 @@ func (m *Manifest) describe(status *admin.Status) {
 	m.Copies, m.MinCopies, m.SkewMs = status.Copies, status.MinCopies, skewMs(status)
 	var databases []Database
 	for _, used := range status.Databases {
-		d := Database{Number: used.Number, MemoryLimit: used.MemoryLimit}
+		d := Database{Number: used.Number, MemoryLimit: used.MemoryLimit, Evicts: used.Evicts}
 		if f := m.file(m.partitionOf(d)); f != nil {
 			d.File = *f
 		}

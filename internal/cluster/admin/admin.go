@@ -13,6 +13,7 @@ import (
 	"fmt"
 
 	"example.com/baton/internal/format"
+	"example.com/baton/internal/storage/eviction"
 )
 
 // ErrRetry says that a request may not have taken effect, and is safe to send again.
@@ -38,7 +39,7 @@ const (
 	OpMove      Op = "move"      // []Move: makes Node the active of Partition, in place of From's copy if need be
 	OpRebalance Op = "rebalance" // []Move
 	OpCopies    Op = "copies"    // []Move: sets Copies and, unless it is zero, MinCopies
-	OpDatabase  Op = "database"  // gives Database its copies if it is unused, and sets its MemoryLimit if there is one
+	OpDatabase  Op = "database"  // gives Database its copies if it is unused, and sets its MemoryLimit and Evicts if they are given
 	OpRecover   Op = "recover"   // []Loss: restarts waiting partitions from the best copy that answers
 	// OpArchive has every database that comes into use hold its history for Archive, until OpForgetArchive.
 	OpArchive       Op = "archive"
@@ -75,8 +76,9 @@ type Request struct {
 	// KeyNames lets a status name keys. It is set from the rights of who asks, and never by the request.
 	KeyNames bool `json:"-"`
 
-	Database    int    `json:"database,omitempty"`
-	MemoryLimit *int64 `json:"memory_limit,omitempty"` // 0 removes it
+	Database    int              `json:"database,omitempty"`
+	MemoryLimit *int64           `json:"memory_limit,omitempty"` // 0 removes it
+	Evicts      *eviction.Policy `json:"evicts,omitempty" cbor:",omitempty"`
 
 	Archive string `json:"archive,omitempty"`
 
@@ -112,8 +114,9 @@ type Init struct {
 
 // RestoredDatabase is a database that a restore will load.
 type RestoredDatabase struct {
-	Number      int   `json:"database"`
-	MemoryLimit int64 `json:"memory_limit,omitempty"`
+	Number      int             `json:"database"`
+	MemoryLimit int64           `json:"memory_limit,omitempty"`
+	Evicts      eviction.Policy `json:"evicts,omitempty" cbor:",omitempty"`
 }
 
 // Move is a change to one partition's plan. Nodes are listed active first.

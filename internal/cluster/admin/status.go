@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/format"
+	"example.com/baton/internal/storage/eviction"
 )
 
 // Status is the state of a cluster, as `baton status --json` prints it.
@@ -136,12 +137,13 @@ type Partition struct {
 
 // Database is the state of a database above 0.
 type Database struct {
-	Number      int       `json:"database"`
-	Keys        int64     `json:"keys"`
-	MemoryBytes int64     `json:"memory_bytes"` // of one copy
-	MemoryLimit int64     `json:"memory_limit"` // or 0
-	Partition   Partition `json:"partition"`
-	Withheld    bool      `json:"withheld,omitempty"` // as in Status
+	Number      int             `json:"database"`
+	Keys        int64           `json:"keys"`
+	MemoryBytes int64           `json:"memory_bytes"` // of one copy
+	MemoryLimit int64           `json:"memory_limit"` // or 0
+	Evicts      eviction.Policy `json:"evicts,omitempty" cbor:",omitempty"`
+	Partition   Partition       `json:"partition"`
+	Withheld    bool            `json:"withheld,omitempty"` // as in Status
 }
 
 // AllPartitions lists those of database 0, and then those of the other databases in use.

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
+
+	"example.com/baton/internal/storage/eviction"
 )
 
 const (
@@ -95,6 +97,8 @@ type Totals struct {
 	MemoryBytes int64      `json:"memory_bytes"`
 	MemoryLimit int64      `json:"memory_limit"`
 	Databases   []KeyCount `json:"databases"` // by number
+	// Evicts has the policies of the databases that evict, by number.
+	Evicts map[int]eviction.Policy `json:"evicts,omitempty" cbor:",omitempty"`
 	// Covers is the sum of Share over the partitions that were counted.
 	Covers uint64 `json:"-" cbor:",omitempty"`
 	// CoveredAt is the last Time at which that was each of the cluster's partitions, once.
@@ -113,6 +117,7 @@ type Counts struct {
 	Hits    uint64 `json:"hits"`
 	Misses  uint64 `json:"misses"`
 	Expired uint64 `json:"expired"`
+	Evicted uint64 `json:"evicted" cbor:",omitempty"`
 }
 
 // KeyCount counts the keys of one database.
@@ -127,6 +132,9 @@ func (t *Totals) Add(o *Totals) {
 	t.ReadP99, t.WriteP99 = max(t.ReadP99, o.ReadP99), max(t.WriteP99, o.WriteP99)
 	t.MemoryBytes, t.MemoryLimit = t.MemoryBytes+o.MemoryBytes, t.MemoryLimit+o.MemoryLimit
 	t.Counts, t.Covers = t.Plus(o.Counts), t.Covers+o.Covers
+	if t.Evicts == nil {
+		t.Evicts = o.Evicts
+	}
 	for number, d := range o.Databases {
 		t.AddKeys(number, d)
 	}
@@ -146,10 +154,10 @@ func (t *Totals) AddKeys(number int, d KeyCount) {
 
 // Plus returns the sum.
 func (c Counts) Plus(o Counts) Counts {
-	return Counts{c.Hits + o.Hits, c.Misses + o.Misses, c.Expired + o.Expired}
+	return Counts{c.Hits + o.Hits, c.Misses + o.Misses, c.Expired + o.Expired, c.Evicted + o.Evicted}
 }
 
 // Since returns the rise from an earlier reading.
 func (c Counts) Since(o Counts) Counts {
-	return Counts{c.Hits - o.Hits, c.Misses - o.Misses, c.Expired - o.Expired}
+	return Counts{c.Hits - o.Hits, c.Misses - o.Misses, c.Expired - o.Expired, c.Evicted - o.Evicted}
 }

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"example.com/baton/internal/storage/eviction"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -27,8 +28,10 @@ type Database struct {
 	Served bool `cbor:",omitempty"`
 	// Heavy says that it has been busy or large, so the plan keeps it apart from others that have.
 	Heavy bool `cbor:",omitempty"`
-	// MemoryLimit is the size at which it refuses writes that add data, or 0.
+	// MemoryLimit is the size at which it evicts or refuses writes that add data, or 0.
 	MemoryLimit int64 `cbor:",omitempty"`
+	// Evicts is set only from format level 5 on.
+	Evicts eviction.Policy `cbor:",omitempty"`
 	// GivenUp is the first epoch of the last line whose recovery found no copy of it. Any copy from before that is void.
 	GivenUp record.Epoch `cbor:",omitempty"`
 }
@@ -90,6 +93,11 @@ func (m *Map) Database(database int) Database {
 		return Database{}
 	}
 	return m.Databases[database]
+}
+
+// HasCaches reports whether any database evicts.
+func (m *Map) HasCaches() bool {
+	return slices.ContainsFunc(m.Databases, func(d Database) bool { return d.Evicts != eviction.None })
 }
 
 // HasServed reports whether a partition is known to have served, so that an empty copy of it has lost its data.

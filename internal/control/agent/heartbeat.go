@@ -41,6 +41,7 @@ type heartbeats struct {
 	askedAt     host.Instant          // when it was last sent one
 	last        beat                  // that it sent
 	room        int64                 // that came with it
+	reserve     int64                 // likewise
 	lastRun     *lastRun              // likewise
 	stopwatches []clockfile.Stopwatch // likewise, while this node's clock is not set
 	lastBy      partmap.Member
@@ -119,6 +120,9 @@ func (a *Agent) beatTo(p *contact, b beat, now host.Instant) {
 	b.Echo, b.EchoBoot, b.Watching, b.Subscribed = p.last.Asked, p.lastBy.Boot, p.Watched(), p == a.upstream
 	b.Held, p.askedAt = now.Sub(p.lastAt), now
 	m := &message{Beat: &b, Room: cmp.Or(a.Node.MemoryRoom(), 1), LastRun: a.lastRun(now), Bookings: a.Copies.Bookings().NewsFor(p.id, now)}
+	if a.view().HasCaches() {
+		m.Reserve = a.reserve(a.self.Node)
+	}
 	if p.lastRun != nil && now.Sub(p.lastAt) < a.Timing.Redial {
 		m.Stopwatches = a.showStopwatches(now)
 	}
@@ -142,7 +146,7 @@ func (a *Agent) heardBeat(p *contact, m *message, now host.Instant) {
 	}
 	p.last, p.room, p.lastRun, p.lastBy, p.lastAt = *b, m.Room, m.LastRun, p.caller.Member, now
 	p.lastTrip = max(now.Sub(b.Echo)-b.Held, 0)
-	p.stopwatches = m.Stopwatches
+	p.stopwatches, p.reserve = m.Stopwatches, m.Reserve
 	a.readPeerClock(p)
 	a.readStopwatch(p)
 	if a.unsaved {

@@ -41,6 +41,7 @@ type message struct {
 	Stopwatches []clockfile.Stopwatch `cbor:"30,keyasint,omitempty"` // with a Beat, in answer to a LastRun
 	Stopwatch   *stopwatchCall        `cbor:"31,keyasint,omitempty"`
 	Pulse       *pulseNote            `cbor:"40,keyasint,omitempty"` // from format level 5 on
+	Reserve     int64                 `cbor:"50,keyasint,omitempty"` // with a Beat, if any database evicts: the room that it should leave the sender
 }
 
 func (m *message) encode() []byte {

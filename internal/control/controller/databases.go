@@ -9,16 +9,22 @@ import (
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/control/placement"
+	"example.com/baton/internal/format"
+	"example.com/baton/internal/storage/eviction"
 	"example.com/baton/internal/storage/record"
 )
 
-// useDatabase gives a database its copies if it has none, and sets its memory limit if the request has one.
+// useDatabase gives a database its copies if it has none, and sets its memory limit and its eviction if the request has them.
 func (d *draft) useDatabase(q *admin.Request) error {
 	switch {
 	case q.Database < 1 || q.Database >= partmap.Databases:
 		return fmt.Errorf("the database must be from 1 to %d", partmap.Databases-1)
 	case q.MemoryLimit != nil && *q.MemoryLimit < 0:
 		return errors.New("a memory limit cannot be negative")
+	case q.Evicts != nil && q.Evicts.Check() != nil:
+		return q.Evicts.Check()
+	case q.Evicts != nil && *q.Evicts != eviction.None && d.m.Level() < format.Level5:
+		return fmt.Errorf("eviction needs format level %d: run baton upgrade", format.Level5)
 	case !d.m.Reign.Serves() && q.Pairing == nil:
 		return errors.New("only a primary takes new databases and limits")
 	case !d.m.Formed: // until then, a restored cluster would wait for the new partition's snapshot
@@ -33,9 +39,9 @@ func (d *draft) useDatabase(q *admin.Request) error {
 			return err
 		}
 	}
-	if q.MemoryLimit != nil {
-		d.changeDatabase(q.Database, func(is *partmap.Database) { is.MemoryLimit = *q.MemoryLimit })
-	}
+	d.changeDatabase(q.Database, func(is *partmap.Database) {
+		is.MemoryLimit, is.Evicts = *cmp.Or(q.MemoryLimit, &is.MemoryLimit), *cmp.Or(q.Evicts, &is.Evicts)
+	})
 	return nil
 }
 

@@ -60,7 +60,12 @@ func (d *draft) memory() placement.Memory {
 		}
 		m.Has[p], m.Serving[p] = ids, ids
 	}
-	m.SnapshotBytes = make([]int64, n)
+	m.SnapshotBytes, m.Yields = make([]int64, n), map[int]bool{}
+	for database, is := range d.m.Databases {
+		if is.Evicts.TakesAllKeys() {
+			m.Yields[int(d.m.PartitionOfDatabase(database))] = true
+		}
+	}
 	d.eachCopy(func(_ partmap.NodeID, c CopySize) {
 		p := c.Partition
 		m.Bytes[p], m.SnapshotBytes[p] = max(m.Bytes[p], c.Bytes), max(m.SnapshotBytes[p], c.SnapshotBytes)

@@ -36,6 +36,8 @@ type Memory struct {
 	Has [][]partmap.NodeID
 	// Serving lists, for each partition, those of them that are in its set.
 	Serving [][]partmap.NodeID
+	// Yields has the partitions that evict to make room, so that their memory keeps no other kind off a node.
+	Yields map[int]bool
 }
 
 // Room follows how much each node would hold.
@@ -44,13 +46,14 @@ type Room struct {
 	nodes   map[partmap.NodeID]Node
 	load    map[partmap.NodeID]int64
 	files   map[partmap.NodeID]int64 // the snapshots of that load
+	cached  map[partmap.NodeID]int64 // the part of that load that yields
 	counted [][]partmap.NodeID       // by partition, beside Has
 }
 
 // NewRoom starts from what the nodes have.
 func NewRoom(nodes []Node, m Memory) *Room {
 	r := &Room{Memory: m, nodes: map[partmap.NodeID]Node{}, load: map[partmap.NodeID]int64{}, counted: make([][]partmap.NodeID, len(m.Bytes))}
-	r.files = map[partmap.NodeID]int64{}
+	r.files, r.cached = map[partmap.NodeID]int64{}, map[partmap.NodeID]int64{}
 	for _, n := range nodes {
 		r.nodes[n.ID] = n
 	}
@@ -63,6 +66,9 @@ func NewRoom(nodes []Node, m Memory) *Room {
 }
 
 func (r *Room) add(id partmap.NodeID, p int) {
+	if r.Yields[p] {
+		r.cached[id] += r.Bytes[p]
+	}
 	if r.load[id] += r.Bytes[p]; r.nodes[id].Disk != 0 {
 		r.files[id] += r.SnapshotBytes[p]
 	}
@@ -70,10 +76,14 @@ func (r *Room) add(id partmap.NodeID, p int) {
 
 // With returns what a node would hold with a copy of partition p.
 func (r *Room) With(id partmap.NodeID, p int) int64 {
-	if r.holds(id, p) {
-		return r.load[id]
+	load := r.load[id]
+	if !r.Yields[p] {
+		load -= r.cached[id]
 	}
-	return r.load[id] + r.Bytes[p]
+	if r.holds(id, p) {
+		return load
+	}
+	return load + r.Bytes[p]
 }
 
 func (r *Room) holds(id partmap.NodeID, p int) bool {

@@ -177,7 +177,7 @@ func clientSetInfo(c *Call) {
 	}
 }
 
-// clientSwitch serves NO-EVICT and NO-TOUCH. Both always hold, since nothing is evicted.
+// clientSwitch serves NO-EVICT and NO-TOUCH. Libraries send them as they connect, so they are accepted.
 func clientSwitch(c *Call) {
 	if Is(c.Args[2], "on") || Is(c.Args[2], "off") || c.fail(ErrTextSyntax) {
 		c.Out.OK()

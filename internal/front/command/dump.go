@@ -191,7 +191,7 @@ func (c *Call) timeFields(key, fields []byte) {
 	}
 }
 
-// restoreOptions checks IDLETIME and FREQ and then drops them, since they only guide eviction.
+// restoreOptions checks IDLETIME and FREQ and then drops them, since they only guide eviction, for which the key is new.
 func (c *Call) restoreOptions() (replace bool, unit *timeUnit, ok bool) {
 	unit = milliseconds
 	var idle, freq bool

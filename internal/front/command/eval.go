@@ -17,8 +17,8 @@ import (
 type Budget struct {
 	Steps     int         // of work, counted the same on every machine
 	Cancelled func() bool // polled about every 100 µs; may be nil
-	// OutOfMemory says that the memory limit is reached. A script may still grow where Redis lets it.
-	OutOfMemory bool
+	// OutOfMemory, if not empty, is the reply for a limit on memory. A script may still grow where Redis lets it.
+	OutOfMemory string
 	// OutOfDisk, if not empty, is the reply for a limit on disk or history. No script may grow then.
 	OutOfDisk string
 	// Locked says that the partition's lock is held. The script is then over its budget after briefSteps, or at a
@@ -128,9 +128,12 @@ func RunScript(c *Call, b Budget) error {
 		c.fail("ERR Can not execute a script with write flag using *_ro command.")
 		return nil
 	}
-	outOfMemory := b.OutOfMemory && !s.AllowOOM
-	if s.DeclaresWrites && outOfMemory {
-		c.fail(ErrTextOutOfMemory)
+	outOfMemory := b.OutOfMemory
+	if s.AllowOOM {
+		outOfMemory = ""
+	}
+	if s.DeclaresWrites && outOfMemory != "" {
+		c.fail(outOfMemory)
 		return nil
 	}
 	keys, args := c.counted(2)
@@ -177,7 +180,7 @@ type scriptHost struct {
 	wrote    bool // it has run a command that writes or publishes
 	// outOfMemory ends at the first write. As in Redis, a script that has begun to write may finish,
 	// so one that deletes a hold can also count the freed seat.
-	outOfMemory bool
+	outOfMemory string
 	outOfDisk   string
 	refused     *audit.Event // its first, which is noted only if the script ends
 }
@@ -210,7 +213,7 @@ func (h *scriptHost) Call(args [][]byte, out *resp.Writer, stepsLeft int) (steps
 		return 0, 0, err
 	}
 	if h.wrote = h.wrote || s.Write; s.Write && !s.Publishes() {
-		h.outOfMemory = false
+		h.outOfMemory = ""
 		if changes, _ := c.Tx.Changes(); len(changes) > record.MaxBytes {
 			return 0, 0, ErrTooMuchMemory
 		}
@@ -249,8 +252,8 @@ func (h *scriptHost) admit(args [][]byte) (*Spec, string) {
 		return nil, "ERR " + ErrTextOtherDatabase
 	case s.Write && h.readOnly:
 		return nil, "ERR Write commands are not allowed from read-only scripts."
-	case s.Grows && h.outOfMemory:
-		return nil, ErrTextOutOfMemory
+	case s.Grows && h.outOfMemory != "":
+		return nil, h.outOfMemory
 	}
 	switch slot, errText := s.Slot(cl.database, args); {
 	case cl.database != 0 && errText == "": // which has no slot rule

@@ -55,7 +55,7 @@ var atTheMemoryLimit = [][2]string{
 
 func TestScriptsAtTheMemoryLimit(t *testing.T) {
 	n := newNode(t)
-	n.budget.OutOfMemory = true
+	n.budget.OutOfMemory = command.ErrTextOutOfMemory
 	for _, c := range atTheMemoryLimit {
 		n.expect(fmt.Sprintf("eval %q 1 k => %s", c[0], c[1]))
 	}

@@ -137,7 +137,7 @@ func expire(unit *timeUnit) func(*Call) {
 // timeToLive makes TTL and its kin.
 func timeToLive(unit *timeUnit) func(*Call) {
 	return func(c *Call) {
-		v, _ := c.Tx.Peek(c.Args[1])
+		v := c.Tx.Inspect(c.Args[1])
 		c.writeDeadline(v.Exists(), v.Deadline(), unit)
 	}
 }

@@ -38,11 +38,11 @@ func info(c *Call) {
 			{"uptime_in_seconds", in.UptimeMs / 1000}, {"uptime_in_days", in.UptimeMs / 86_400_000},
 		}},
 		{"Clients", []figure{{"connected_clients", in.Clients}, {"maxclients", in.MaxClients}, {"blocked_clients", in.Blocked}}},
-		{"Memory", append(memory, figure{"maxmemory_policy", "noeviction"}, figure{"number_of_cached_scripts", c.scripts().Len()})},
+		{"Memory", append(memory, figure{"maxmemory_policy", c.policy(&in)}, figure{"number_of_cached_scripts", c.scripts().Len()})},
 		{"Persistence", []figure{{"loading", 0}, {"aof_enabled", 1}}},
 		{"Stats", append([]figure{
 			{"total_connections_received", in.Connections}, {"total_commands_processed", in.Traffic.Total()},
-			{"total_net_input_bytes", in.Traffic.BytesIn}, {"total_net_output_bytes", in.Traffic.BytesOut}, {"evicted_keys", 0},
+			{"total_net_input_bytes", in.Traffic.BytesIn}, {"total_net_output_bytes", in.Traffic.BytesOut},
 		}, counts...)},
 		{"Replication", []figure{{"role", "master"}}},
 		{"Commandstats", commandFigures(in.Traffic.Commands)},
@@ -67,6 +67,11 @@ func info(c *Call) {
 		}
 	}
 	c.Out.Verbatim(string(text))
+}
+
+// policy is that of the client's database.
+func (c *Call) policy(in *Info) string {
+	return cmp.Or(in.Data, new(admin.Totals)).Evicts[c.Client.database].Name()
 }
 
 // keyFigures leaves out the databases in which the user may not see every key.
@@ -98,7 +103,8 @@ func dataFigures(in *Info, cl *Client) (memory, counts, keyspace []figure) {
 		{"used_memory", data.MemoryBytes}, {"used_memory_human", humanBytes(data.MemoryBytes)},
 		{"maxmemory", data.MemoryLimit}, {"maxmemory_human", humanBytes(data.MemoryLimit)},
 	}
-	counts = append(counts, figure{"expired_keys", data.Expired}, figure{"keyspace_hits", data.Hits}, figure{"keyspace_misses", data.Misses})
+	counts = append(counts, figure{"expired_keys", data.Expired}, figure{"evicted_keys", data.Evicted},
+		figure{"keyspace_hits", data.Hits}, figure{"keyspace_misses", data.Misses})
 	return memory, counts, keyFigures(databases, limits)
 }
 
@@ -134,7 +140,7 @@ func configGet(c *Call) {
 		{"databases", partmap.Databases},
 		{"maxclients", in.MaxClients},
 		{"maxmemory", cmp.Or(in.Data, new(admin.Totals)).MemoryLimit},
-		{"maxmemory-policy", "noeviction"},
+		{"maxmemory-policy", c.policy(&in)},
 		{"notify-keyspace-events", "AKE"},
 		{"port", c.port()},
 		{"proto-max-bulk-len", resp.MaxValueBytes},

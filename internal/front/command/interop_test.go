@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/command/commandtest"
 )
 
@@ -97,7 +98,7 @@ func TestScriptsAtTheMemoryLimitAgreeWithValkey(t *testing.T) {
 	if _, err := p.valkey.Do("CONFIG", "SET", "maxmemory", "1"); err != nil {
 		t.Fatal(err)
 	}
-	p.budget.OutOfMemory = true
+	p.budget.OutOfMemory = command.ErrTextOutOfMemory
 	for _, c := range atTheMemoryLimit {
 		p.compare("EVAL", c[0], "1", "k")
 	}

@@ -21,10 +21,19 @@ func del(c *Call) {
 	c.count(n)
 }
 
-func exists(c *Call) {
+func exists(c *Call) { c.countKeys(c.Tx.Inspect) }
+
+func touch(c *Call) {
+	c.countKeys(func(key []byte) store.Value {
+		v, _ := c.Tx.Peek(key)
+		return v
+	})
+}
+
+func (c *Call) countKeys(look func([]byte) store.Value) {
 	n := 0
 	for _, key := range c.Args[1:] {
-		if v, _ := c.Tx.Peek(key); v.Exists() {
+		if look(key).Exists() {
 			n++
 		}
 	}
@@ -32,8 +41,7 @@ func exists(c *Call) {
 }
 
 func typeOf(c *Call) {
-	v, _ := c.Tx.Peek(c.Args[1])
-	c.Out.Simple(v.Type().String())
+	c.Out.Simple(c.Tx.Inspect(c.Args[1]).Type().String())
 }
 
 // copyable checks a value that must be logged whole.

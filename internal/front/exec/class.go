@@ -12,9 +12,17 @@ import (
 const largeLinkTime = 250 * time.Millisecond
 
 var limitErrors = [...]string{
-	admit.Memory:  command.ErrTextOutOfMemory,
+	admit.Memory:  command.ErrTextOutOfMemory + " A node is full: delete keys, raise its memory-limit or add nodes.",
 	admit.Disk:    command.ErrTextDiskFull,
 	admit.History: "OOM command not allowed when the history is full of changes that a named consumer has not read.",
+}
+
+// limitError is the reply to a write that a limit refuses, or empty if there is none.
+func limitError(t *partition.Txn) string {
+	if t.Full == admit.Memory && t.AtOwnLimit() {
+		return command.ErrTextOutOfMemory + " This database is at its limit: delete keys, or use baton limit to raise it or to evict."
+	}
+	return limitErrors[t.Full]
 }
 
 // ClassOf returns a command's class. A job has the highest of its commands'.

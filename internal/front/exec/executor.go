@@ -139,7 +139,7 @@ func (x *Executor) Attempt(j *Job, c *partition.Copy) partition.Verdict {
 		}
 	}
 	if t.Refused {
-		j.Fail(limitErrors[t.Full])
+		j.Fail(limitError(t))
 	}
 	if j.Part != nil && j.Failure == "" && !missesScript {
 		if v, runs := j.Part.Begin(t); !runs {

@@ -268,9 +268,11 @@ func (j *Job) runSteps(call *command.Call, t *partition.Txn, steps int) error {
 		case st.Tried != nil:
 			call.Out.Raw(st.Tried)
 		case st.Spec.Scope == command.Script:
-			b := command.Budget{Steps: steps, Locked: j.brief, Declared: j.Declared, Scripts: j.found, OutOfMemory: t != nil && t.Full == admit.Memory}
-			if t != nil && !b.OutOfMemory {
-				b.OutOfDisk = limitErrors[t.Full]
+			b := command.Budget{Steps: steps, Locked: j.brief, Declared: j.Declared, Scripts: j.found}
+			if t != nil && t.Full == admit.Memory {
+				b.OutOfMemory = limitError(t)
+			} else if t != nil {
+				b.OutOfDisk = limitError(t)
 			}
 			if t != nil && !quick {
 				b.Cancelled = t.Cancelled

@@ -13,6 +13,7 @@ import (
 
 // substitutes each turn a change into one of the first six ops, from nothing but the change.
 var substitutes = [record.LastOp + 1]func(record.Change) record.Change{
+	record.Evict: func(c record.Change) record.Change { return record.Change{Op: record.Delete, Key: c.Key} },
 	record.TouchFields: func(c record.Change) record.Change { // a change of nothing, so that the sequence has no hole
 		return record.Change{Op: record.Patch, Type: record.Hash, Key: c.Key}
 	},

@@ -63,6 +63,8 @@ func eventName(c *record.Change) string {
 	switch {
 	case c.Op == record.Delete:
 		return "del"
+	case c.Op == record.Evict:
+		return "evicted"
 	case c.Op == record.Expire:
 		return "expired"
 	case c.Op == record.Touch && c.Deadline == 0:

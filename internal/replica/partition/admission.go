@@ -59,10 +59,15 @@ func (c *Copy) shortageIsStale() bool {
 // shortage is the one that a job runs under, which includes its database's own limit.
 func (c *Copy) shortage() admit.Shortage {
 	s := c.lead.full
-	if limit := c.lead.limit; s == admit.None && limit != 0 && c.keys.Store.Exceeds(limit) {
+	if s == admit.None && c.lead.limit != 0 && c.isAtOwnLimit() {
 		return admit.Memory
 	}
 	return s
+}
+
+func (c *Copy) isAtOwnLimit() bool {
+	limit := c.ownLimit()
+	return limit != 0 && c.keys.Store.Exceeds(limit)
 }
 
 func (c *Copy) hasDueKeys(r *Request) bool {

@@ -81,6 +81,7 @@ type Txn struct {
 	lead       *lead
 	slot       int
 	wide       bool // it may touch any slot
+	atOwnLimit bool
 	class      admit.Class
 	began      host.Instant
 	buf        []byte
@@ -117,6 +118,10 @@ func (c *Copy) Begin(t *Txn, slot int, class admit.Class, r *Request) Verdict {
 		c.unlock()
 		return v
 	}
+	if c.lead.cache != nil && c.mustEvict(class) && !c.evictFor(t, r) {
+		c.unlock()
+		return Verdict{Outcome: Wait, Until: r.Now.Add(tidyingPause)}
+	}
 	c.start(t, slot, class, r)
 	if c.lead.desk != nil {
 		t.Tx.Held, t.loanWait = c.lead.desk.Held(), r.LoanWait
@@ -136,10 +141,12 @@ func (c *Copy) start(t *Txn, slot int, class admit.Class, r *Request) {
 	}
 	s := c.shortage()
 	t.Full, t.Refused = s.Cause(), admit.Decide(class, s, r.Shared) == admit.Refuse
+	t.atOwnLimit = s != c.lead.full
 	t.copy, t.lead, t.class, t.began = c, c.lead, class, r.Now
 	t.slot, t.wide = slot, slot == AnySlot || r.Wide
+	limit := c.ownLimit()
 	t.Tx = c.keys.Store.Begin(c.timeMs(r.NowMs, r.Now), record.Start(t.buf))
-	t.Tx.Limit, t.Tx.Told = c.lead.limit, &c.told
+	t.Tx.Limit, t.Tx.Told = limit, &c.told
 }
 
 // Detach unlocks the partition for long work. It stays busy, so other commands wait, but
@@ -169,13 +176,10 @@ func (t *Txn) relock(detached bool) {
 }
 
 func (t *Txn) end() {
-	const keptBytes = 64 << 10
 	c := t.copy
 	t.outcome, t.mail, t.tie, t.slots, t.skipped = record.Outcome{}, nil, nil, nil, false
 	t.message, t.stamp, t.repeats, t.reruns = nil, nil, false, false
-	if cap(t.buf) > keptBytes {
-		t.buf = nil
-	}
+	t.shedBuffer()
 	if c.longCommand == t {
 		c.takeKeysBack(keys.LongCommand)
 	} else if c.line != nil {
@@ -183,6 +187,16 @@ func (t *Txn) end() {
 	}
 	c.unlock()
 }
+
+func (t *Txn) shedBuffer() {
+	const keptBytes = 64 << 10
+	if cap(t.buf) > keptBytes {
+		t.buf = nil
+	}
+}
+
+// AtOwnLimit reports, if Full is Memory, that the limit is the database's and not a node's.
+func (t *Txn) AtOwnLimit() bool { return t.atOwnLimit }
 
 // Abort undoes t.
 func (t *Txn) Abort(detached bool) {
@@ -226,7 +240,7 @@ func (t *Txn) undo(detached bool) {
 	t.relock(detached)
 }
 
-// Expire logs the expiry of some keys that are due, and reports whether more are. If it logs
+// Expire logs the expiry of some keys that are due, and some evictions, and reports whether there may be more. If it logs
 // any bytes, g opens when they are saved. With a verdict of Wait it has done nothing.
 func (c *Copy) Expire(t *Txn, r *Request, g *Gate) (bytes int, more bool, v Verdict) {
 	if v = c.Begin(t, AnySlot, admit.Change, r); v.Outcome != Go {
@@ -236,7 +250,11 @@ func (c *Copy) Expire(t *Txn, r *Request, g *Gate) (bytes int, more bool, v Verd
 	if c.line != nil { // its next turn may be far off
 		most *= 8
 	}
-	more = t.Tx.ExpireDue(most)
+	if k := c.lead.cache; k != nil && c.isOverCeiling() {
+		t.evictBelow(k.ceiling)
+		more = true
+	}
+	more = t.Tx.ExpireDue(most) || more
 	changes, _ := t.Tx.Changes()
 	if t.Commit(false, g) != nil {
 		return 0, false, v

@@ -21,6 +21,9 @@ import (
 // surelyPassedMs is twice what a change of active and a restart of all nodes can together take from a partition's time.
 const surelyPassedMs = 4 * clock.MostLagMs
 
+// tidyingPause lets other work run between the records of expiries or evictions that one job waits for.
+const tidyingPause = 100 * time.Microsecond
+
 func readsLackRoom(s admit.Shortage) bool {
 	return admit.Decide(admit.ExpiringRead, s, false) != admit.Run
 }
@@ -71,11 +74,11 @@ func (c *Copy) owesExpiries() bool {
 
 // logOwedExpiries uses a Txn that has just begun for some of them, and has its job begin again.
 func (t *Txn) logOwedExpiries(r *Request) Verdict {
-	const keys, pause = 512, 100 * time.Microsecond
+	const keys = 512
 	t.wide = true
 	if !t.Tx.ExpireDue(keys) {
 		t.copy.goneMs = 0
 	}
 	_ = t.Commit(false, new(Gate)) // if it fails, the job's own fails too
-	return Verdict{Outcome: Wait, Until: r.Now.Add(pause)}
+	return Verdict{Outcome: Wait, Until: r.Now.Add(tidyingPause)}
 }

@@ -29,6 +29,7 @@ const (
 	TouchFields  // replaces the deadlines of some of a hash's fields, which a Put or Patch of a field takes away
 	ExpireFields // removes some of a hash's fields at their deadlines; a Delete follows if they were the last
 	Rename       // gives the key the value and deadlines of the key that its value names, whose Delete follows
+	Evict        // removes the key to make room
 
 	LastOp Op = iota
 )
@@ -68,6 +69,7 @@ func (s Ops) With(name []byte) Ops {
 var opNames = [...]string{
 	Put: "put", Patch: "patch", Touch: "touch", Delete: "delete", Expire: "expire", Clear: "clear",
 	Overwrite: "overwrite", Cut: "cut", TouchFields: "touch-fields", ExpireFields: "expire-fields", Rename: "rename",
+	Evict: "evict",
 }
 
 func (o Op) String() string { return opNames[o] }

@@ -94,6 +94,9 @@ func (s *Store) compactSegment(g *segment) {
 	if s.condemned(g.block) {
 		s.moveBlock(&g.block, int(g.size)*slotBytes)
 	}
+	if g.usesBlock != 0 && s.condemned(g.usesBlock) {
+		s.moveBlock(&g.usesBlock, int(g.size)*useBytes)
+	}
 	slots := g.slots()
 	for _, sl := range slots {
 		if sl.tagged != 0 {

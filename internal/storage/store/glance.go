@@ -7,7 +7,10 @@ func (s *Store) Glance(key []byte, l *Lookahead, nowMs int64) (v Value, ok bool)
 	h, t := l.hashIn(s, key), s.keys
 	if t.directory != nil {
 		g := t.segmentAt(uint64(h.place()))
-		v = g.slots()[g.find(h, key)].value()
+		i := g.find(h, key)
+		if v = g.slots()[i].value(); s.cache != nil {
+			s.noteUse(position{h, g, i}, nowMs)
+		}
 	}
 	v.mem = &s.memory
 	return v, !isDue(v.deadline, nowMs) && (s.deadlines == nil || v.Type() != record.Hash)

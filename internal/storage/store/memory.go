@@ -27,8 +27,9 @@ type Arena struct {
 	hasOrphans atomic.Bool
 
 	expired  atomic.Uint64 // keys
-	room     func() int64  // nil for no limit
-	promised atomic.Int64  // of that, to the collections that are being built
+	evicted  atomic.Uint64
+	room     func() int64 // nil for no limit
+	promised atomic.Int64 // of that, to the collections that are being built
 }
 
 // NewArena returns an arena that has mapped nothing yet.

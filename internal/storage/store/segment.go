@@ -52,6 +52,8 @@ type segment struct {
 	// No key in the segment, or in a group of its slots, is due before these.
 	soonest int64
 	groups  [maxSlots / groupSlots]int64
+
+	usesBlock arena.Addr // 0 unless the store evicts (uses.go)
 }
 
 // allocate gives g empty slots, with room to spare for the count keys that it is about to get.
@@ -65,7 +67,10 @@ func (g *segment) allocate(m *memory, count int) {
 	clear(g.slots())
 }
 
-func (g *segment) free(m *memory) { m.heap.Free(g.block, int(g.size)*slotBytes) }
+func (g *segment) free(m *memory) {
+	m.heap.Free(g.block, int(g.size)*slotBytes)
+	g.freeUses(m)
+}
 
 func (g *segment) slots() []slot { return unsafe.Slice((*slot)(g.block.Pointer()), g.size) }
 
@@ -125,11 +130,15 @@ func (g *segment) remove(hole int) {
 	for i := g.after(hole); slots[i].tagged != 0; i = g.after(i) {
 		home := g.home(uint16(slots[i].tagged))
 		if hole < i && (home <= hole || home > i) || home <= hole && home > i {
-			g.fill(hole, slots[i], g.places()[i])
+			if g.fill(hole, slots[i], g.places()[i]); g.usesBlock != 0 {
+				g.uses()[hole] = g.uses()[i]
+			}
 			hole = i
 		}
 	}
-	slots[hole] = slot{}
+	if slots[hole] = (slot{}); g.usesBlock != 0 {
+		g.uses()[hole] = 0
+	}
 	g.count--
 }
 
@@ -176,11 +185,16 @@ func (g *segment) rebuild(m *memory, mask, want uint32, sources ...*segment) {
 	var taken slotSet
 	for k, src := range sources {
 		from, fromPlaces := src.slots(), src.places()
+		if src.usesBlock != 0 && fresh.usesBlock == 0 {
+			fresh.allocateUses(m)
+		}
 		for _, i := range picked[k][:counts[k]] {
 			s := from[i]
 			to := taken.claim(fresh.home(uint16(s.tagged)), len(slots))
 			slots[to], places[to] = s, fromPlaces[i]
-			fresh.note(to, s.deadline)
+			if fresh.note(to, s.deadline); src.usesBlock != 0 {
+				fresh.uses()[to] = src.uses()[i]
+			}
 		}
 	}
 	*g = fresh

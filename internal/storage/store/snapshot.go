@@ -23,6 +23,8 @@ type Snapshot struct {
 	before *table     // the keys ahead of place that have changed, as they were
 	only   changedSet // the keys to give, or nil for all
 	place  uint64     // the keys before this are out or in the queue
+	// pinnedBytes is about what before holds (evict.go).
+	pinnedBytes int64
 
 	queue []Value // counted references, taken from the end
 	rank  int     // how many items of the queue's last value are out
@@ -58,6 +60,7 @@ func (sn *Snapshot) preserve(p position, key []byte) {
 	} else {
 		v.entry = sn.store.newEntry(record.None, key, nil)
 	}
+	sn.notePinned(v, 1)
 	sn.before.swap(saved, v)
 }
 
@@ -113,7 +116,8 @@ func (sn *Snapshot) advance() (cost int) {
 	var changed []hashed
 	sn.before.each(from, sn.place, func(h keyHash, v Value) { changed = append(changed, hashed{h, v.entry.key()}) })
 	for _, c := range changed {
-		if v := sn.before.swap(sn.before.find(c.hash, c.key), Value{}); v.Type() == record.None || !sn.wants(c.hash) {
+		v := sn.before.swap(sn.before.find(c.hash, c.key), Value{})
+		if sn.notePinned(v, -1); v.Type() == record.None || !sn.wants(c.hash) {
 			sn.store.release(v.entry)
 		} else {
 			sn.queue = append(sn.queue, v)

@@ -78,8 +78,9 @@ func (tx *Tx) LoggedBytes() int { return len(tx.buf) - tx.start }
 
 // Commit keeps the undo under i, which must not be below any earlier commit's that is still held.
 func (tx *Tx) Commit(i record.Index) {
-	if tx.ended = true; tx.Expired > 0 {
+	if tx.ended = true; tx.Expired|tx.Evicted > 0 {
 		tx.store.arena.expired.Add(uint64(tx.Expired))
+		tx.store.arena.evicted.Add(uint64(tx.Evicted))
 	}
 	u := &tx.store.undo
 	tx.store.overdraft = max(tx.overdraft, 0)
@@ -245,6 +246,9 @@ func (tx *Tx) lookUp(key []byte, withFields bool) position {
 	} else if tx.store.deadlines != nil && withFields && tx.fieldsMayBeDue() {
 		p = tx.expireDueFields(p, key)
 	}
+	if tx.store.cache != nil && !tx.replaying {
+		tx.store.noteUse(p, tx.now)
+	}
 	return p
 }
 
@@ -258,6 +262,9 @@ func (tx *Tx) swap(p position, key []byte, v Value) {
 		tx.keep(undoReplace, old.entry, old.deadline)
 	default:
 		tx.keep(undoCreate, v.entry.retain(), 0)
+		if s := tx.store; s.cache != nil && !tx.replaying {
+			s.setUse(s.keys.find(p.hash, key), s.cache.fresh(tx.now))
+		}
 	}
 }
 
