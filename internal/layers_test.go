@@ -129,8 +129,8 @@ func TestPublicPackagesImportNothingOfTheServer(t *testing.T) {
 	}
 }
 
-func TestTheManualListsJustThePackagesThatExist(t *testing.T) {
-	manual, err := os.ReadFile("../docs/architecture.md")
+func TestTheReadmeListsJustThePackagesThatExist(t *testing.T) {
+	manual, err := os.ReadFile("README.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -158,12 +158,12 @@ func TestTheManualListsJustThePackagesThatExist(t *testing.T) {
 	for _, name := range existing {
 		helper := strings.HasSuffix(name, "test") && strings.Contains(string(manual), "`"+filepath.Base(name)+"`") // named below the table
 		if !helper && !slices.Contains(listed, name) {
-			t.Errorf("docs/architecture.md does not list %s", name)
+			t.Errorf("README.md does not list %s", name)
 		}
 	}
 	for _, name := range listed {
 		if !slices.Contains(existing, name) {
-			t.Errorf("docs/architecture.md lists %s, which does not exist", name)
+			t.Errorf("README.md lists %s, which does not exist", name)
 		}
 	}
 }

@@ -10,16 +10,22 @@ import (
 	"example.com/baton/internal/front/auth"
 )
 
-var update = flag.Bool("update", false, "rewrite the tables in docs/commands.md")
+var update = flag.Bool("update", false, "rewrite the tables of commands")
 
 func TestReferenceIsCurrent(t *testing.T) {
-	const path, marker = "../../../docs/commands.md", "<!-- The rest is made by: go test ./internal/front/command -run Reference -update -->\n"
+	internal := func(g group) bool { return g.name == "once" }
+	checkReference(t, "../../../docs/commands.md", func(g group) bool { return !internal(g) })
+	checkReference(t, "../once/README.md", internal)
+}
+
+func checkReference(t *testing.T, path string, lists func(group) bool) {
+	const marker = "<!-- The rest is made by: go test ./internal/front/command -run Reference -update -->\n"
 	page, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}
 	prose, _, _ := strings.Cut(string(page), marker)
-	want := prose + marker + reference()
+	want := prose + marker + reference(lists)
 	if *update {
 		err = os.WriteFile(path, []byte(want), 0o644)
 	} else if string(page) != want {
@@ -30,9 +36,12 @@ func TestReferenceIsCurrent(t *testing.T) {
 	}
 }
 
-func reference() string {
+func reference(lists func(group) bool) string {
 	var text strings.Builder
 	for _, g := range groups {
+		if !lists(g) {
+			continue
+		}
 		fmt.Fprintf(&text, "\n### %s\n\n| Command | What it does | Right | Notes |\n|---|---|---|---|\n", g.title)
 		for _, top := range g.specs {
 			for _, s := range top.family() {

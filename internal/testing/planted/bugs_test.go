@@ -54,7 +54,7 @@ func declares(t *testing.T, dir, test string) bool {
 }
 
 func TestPromisesNameTestsThatExist(t *testing.T) {
-	page, err := os.ReadFile("../../../docs/promises.md")
+	page, err := os.ReadFile("../README.md")
 	if err != nil {
 		t.Fatal(err)
 	}
