@@ -9,6 +9,7 @@ A whole run took 27 to 38 minutes on 32 cores, mostly to build the same things a
 | Each of over 500 end-to-end jobs linked the program, at 5 processor seconds. | It is built once. |
 | Known issues ran after everything else, and their Go tests for a second time. | They share the lanes, and the Go tests' outcomes are taken from their first run. |
 | The gateway's and the simulator's tests were one job each, on four cores. | They need no quiet cores, so they run beside the linter, one process for each test. |
+| The planted bugs' controls began only after the last search, and at most 17 bugs were tried at once, so most cores stood idle for six minutes. | Each catch is controlled at once, and there is a bug for each core. |
 
 The changes were not timed apart.
 
