@@ -118,6 +118,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [journal-damage](journal-damage.md): Limiting damage in the journal to the partitions that it hit
 - [backup](backup.md): Why a backup is the actives' own snapshots
 - [real-buckets](real-buckets.md): Versioning, throttling, regions and credentials
+- [audit-trail](audit-trail.md): Logging refusals under a flood, old passwords, and naming the replica that was slow
 - [archive](archive.md): A chain of marks in a folder or a bucket, with no locks
 - [closed-restores](closed-restores.md): Keeping transactions across partitions whole in a restore, and naming those that a recovery tears
 - [marks](marks.md): Naming one moment of all partitions without clocks, for a backup

@@ -72,6 +72,29 @@ tests:
           - exp_labels: {job: baton, database: "3", severity: warning}
             exp_annotations: {summary: "Database 3 uses 90% of its limit."}
       - {eval_time: 10m, alertname: BatonWritesInDoubt}
+  # At 2m one gateway goes down, another fills its connections and a third its buffers.
+  - interval: 30s
+    input_series:
+      - {series: 'up{job="baton-gateway",instance="a"}', values: 1x3 0x10}
+      - {series: 'baton_gateway_connections{instance="b"}', values: 70x3 90x10}
+      - {series: 'baton_gateway_connections_limit{instance="b"}', values: 100x14}
+      - {series: 'baton_gateway_buffer_bytes{instance="c"}', values: 70x3 85x10}
+      - {series: 'baton_gateway_buffer_limit_bytes{instance="c"}', values: 100x14}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: BatonGatewayDown}
+      - {eval_time: 3m, alertname: BatonGatewayNearLimit}
+      - eval_time: 4m
+        alertname: BatonGatewayDown
+        exp_alerts:
+          - exp_labels: {job: baton-gateway, instance: a, severity: warning}
+            exp_annotations: {summary: "The gateway a is down."}
+      - eval_time: 5m
+        alertname: BatonGatewayNearLimit
+        exp_alerts:
+          - exp_labels: {instance: b, severity: warning}
+            exp_annotations: {summary: "b uses 90% of its connections or buffers."}
+          - exp_labels: {instance: c, severity: warning}
+            exp_annotations: {summary: "c uses 85% of its connections or buffers."}
   # A standby follows, and at 2m starts to load.
   - interval: 30s
     input_series:

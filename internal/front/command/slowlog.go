@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -35,7 +36,7 @@ type slowEntry struct {
 // Why says where a slow command went, and what it waited for.
 type Why struct {
 	Partition int    // or -1
-	Node      string // the address of the active, on a gateway
+	Node      string // on a gateway, the address of the node that it waited for
 	Cause     string
 	// The parts of its time: before it could start, then until it was last sent, and then until its answer.
 	Held, Queued, OnNode time.Duration
@@ -66,12 +67,23 @@ func (l *SlowLog) Add(now time.Time, took time.Duration, by *Client, words []str
 	l.AddWhy(now, took, by, words, Ran(-1, took))
 }
 
-// AddWhy notes any command that has just ended.
-func (l *SlowLog) AddWhy(now time.Time, took time.Duration, by *Client, words []string, why Why) {
+// AddWhy notes any command that has just ended, and returns its entry's id.
+func (l *SlowLog) AddWhy(now time.Time, took time.Duration, by *Client, words []string, why Why) (id uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	e := slowEntry{l.added, now, took, words, by.Addr, by.Labels().Name, why}
 	l.entries, l.added = slices.Insert(l.entries[:min(len(l.entries), SlowLogEntries-1)], 0, e), l.added+1
+	return e.id
+}
+
+// Amend gives an entry a better cause and node, if it is still kept. Either may be "", for no change.
+func (l *SlowLog) Amend(id uint64, cause, node string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if age := l.added - 1 - id; age < uint64(len(l.entries)) {
+		why := &l.entries[age].why
+		why.Cause, why.Node = cmp.Or(cause, why.Cause), cmp.Or(node, why.Node)
+	}
 }
 
 // Added counts the entries that there have ever been.

@@ -213,7 +213,9 @@ func TestTheSlowLogSaysWhy(t *testing.T) {
 	const little, much = `:\d{1,4}\D`, `:\d{5,6}\D`
 
 	active.Disk().Stall(60 * ms)
-	app.says("SET k 2", "+OK").shows("SLOWLOG GET 1 WHY", where(active), `"cause" \$"node"`, `"queued-us" `+little, `"node-us" `+much)
+	app.says("SET k 2", "+OK")
+	w.pass(10 * ms) // for the node to say why
+	app.shows("SLOWLOG GET 1 WHY", where(active), `"cause" \$"disk"`, `"queued-us" `+little, `"node-us" `+much)
 	app.shows("SLOWLOG GET", "!cause").says("SLOWLOG GET 1 WHAT", "-ERR…")
 
 	w.Slow(active, w.front, 60*ms, 0)
@@ -223,11 +225,47 @@ func TestTheSlowLogSaysWhy(t *testing.T) {
 	active.Process().Pause()
 	app.says("MGET k other", "*[…")
 	active.Process().Resume()
-	app.shows("SLOWLOG GET 1 WHY", `"cause" \$"role-change"`, `"queued-us" `+much, "!"+where(active))
+	app.shows("SLOWLOG GET 1 WHY", `"cause" \$"role-change"`, `"queued-us" `+much, where(active))
 
 	active = w.active("k")
 	w.Cut(w.front, active)
 	app.says("GET k", "-UNAVAILABLE…").shows("SLOWLOG GET 1 WHY", where(active), `"cause" \$"no-link"`)
+}
+
+func TestTheSlowLogNamesTheNodeThatHeldAWriteUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		slow  []int // counted from the active
+		pause time.Duration
+		cause string
+	}{
+		"a replica's disk":      {[]int{1}, 0, "replica"},
+		"the other's":           {[]int{2}, 0, "replica"},
+		"a paused replica":      {[]int{1}, 60 * ms, "replica"},
+		"one that gets dropped": {[]int{2}, 500 * ms, "replica"},
+		"both replicas":         {[]int{1, 2}, 0, "replicas"},
+		"every disk":            {[]int{0, 1, 2}, 0, "disk"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, gateway.Config{})
+			app, active := w.dial().says("SET k 1", "+OK"), slices.Index(w.machines, w.active("k"))
+			named := w.machines[active]
+			for _, i := range c.slow {
+				m := w.machines[(active+i)%3]
+				if c.pause == 0 {
+					m.Disk().Stall(70 * ms)
+				} else {
+					m.Process().Pause()
+					w.After(c.pause, m.Process().Resume)
+				}
+				if len(c.slow) == 1 {
+					named = m
+				}
+			}
+			app.says("SET k 2", "+OK")
+			w.pass(10 * ms)
+			app.shows("SLOWLOG GET 1 WHY", fmt.Sprintf(`"node" \$"%s:7000" \$"cause" \$"%s"`, named.Name(), c.cause))
+		})
+	}
 }
 
 func TestClientListShowsAUserItsOwnConnections(t *testing.T) {

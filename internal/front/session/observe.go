@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
@@ -62,6 +63,10 @@ func (s *session) batonGateway(args [][]byte) bool {
 		s.giveFigures(s.countKeys(got.Count))
 		return true
 	}
+	if got.Slow != nil {
+		s.giveFigures(report.Figures{Blame: s.blame(got.Slow)})
+		return true
+	}
 	from, _, _ := net.SplitHostPort(s.Client.Addr)
 	_, port, _ := net.SplitHostPort(got.Name)
 	got.Name, got.User = net.JoinHostPort(from, port), ""
@@ -77,6 +82,26 @@ func (s *session) batonGateway(args [][]byte) bool {
 	defer s.srv.gatewaysMu.Unlock()
 	s.srv.gateways[s.Client.ID], s.isGateway = gatewayReport{*got.Gateway, s.Request.Now}, true
 	return true
+}
+
+// blame also suspects the nodes that are down or slow, since a replica that holds up writes is soon dropped.
+func (s *session) blame(q *report.Slow) *report.Blame {
+	blame, m, k := &report.Blame{Entry: q.Entry}, s.Env.Map(), s.Env.Keeper()
+	if m == nil || k == nil || q.Partition < 0 || q.Partition >= len(m.Entries) {
+		return blame
+	}
+	var replicas []partmap.NodeID
+	for _, n := range m.Nodes {
+		if n.Down || n.Slow != admin.KeepsUp || slices.ContainsFunc(m.Entries[q.Partition].Set, func(in partmap.Member) bool { return in.Node == n.ID }) {
+			replicas = append(replicas, n.ID)
+		}
+	}
+	now := s.Host.Now()
+	by := k.Delays.Blame(now.Add(-q.Took), now, replicas)
+	if blame.Cause = by.Cause; by.Replica != 0 {
+		blame.Node = m.Node(by.Replica).Addr
+	}
+	return blame
 }
 
 func (s *session) giveFigures(figures report.Figures) {

@@ -69,6 +69,8 @@ type Keeper struct {
 	Shelf   *history.Shelf
 	// Syncs is how long the journal's syncs take.
 	Syncs stats.Histogram
+	// Delays says when writes were held up, and by what.
+	Delays Delays
 
 	disk                 host.Disk
 	checkpointer, upkeep host.Signal
@@ -102,6 +104,10 @@ func (k *Keeper) Start() {
 	k.Host.Go(func() {
 		err := k.Journal.Run(func(took time.Duration) {
 			k.Scheduler.Journalled(k.Journal.Written())
+			if took >= LeastDelay {
+				now := k.Host.Now()
+				k.Delays.Note(OwnDisk, now.Add(-took), now)
+			}
 			if k.Syncs.Observe(took); k.checkpointDue() {
 				k.checkpointer.Notify()
 			}

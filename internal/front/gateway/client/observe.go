@@ -44,8 +44,16 @@ func (c *client) countCall(spec *command.Spec) {
 func (c *client) book(r *queue.Request, took time.Duration) {
 	w := c.worker
 	if w.tally.Took(r.Spec, took); took >= report.SlowTime && w.reporter.SlowLeft > 0 {
-		w.reporter.SlowLeft--
-		w.Hall.Board.SlowLog.AddWhy(w.Host.Wall(), took, c.state, r.Abridged(), r.Why(took, w.Now))
+		c.logSlow(r, took)
+	}
+}
+
+func (c *client) logSlow(r *queue.Request, took time.Duration) {
+	w, why := c.worker, r.Why(took, c.worker.Now)
+	w.reporter.SlowLeft--
+	entry := w.Hall.Board.SlowLog.AddWhy(w.Host.Wall(), took, c.state, r.Abridged(), why)
+	if queue.IsVague(why) && c.failedAt != w.Now { // a node that has not answered in time needs nothing more to do
+		report.AskWhy(r.LastQueue().Link, report.Slow{Entry: entry, Partition: why.Partition, Took: took})
 	}
 }
 

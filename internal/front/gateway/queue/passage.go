@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/baton/internal/front/command"
@@ -21,6 +22,7 @@ func (p *Passage) LastQueue() *Queue { return p.through }
 // setback is what last made a queue send its requests again.
 type setback struct {
 	cause string
+	node  string // that it had been sending to
 	at    host.Instant
 }
 
@@ -32,7 +34,7 @@ const (
 	causeHeld, causeQueue, causeNode   = "held", "queue", "node"
 )
 
-func (q *Queue) noteSetback(cause string) { q.setback = setback{cause, q.Account.Now} }
+func (q *Queue) noteSetback(cause string) { q.setback = setback{cause, q.Link.Addr, q.Account.Now} }
 
 // Why blames the longest part of a request's time.
 func (p *Passage) Why(took time.Duration, now host.Instant) command.Why {
@@ -47,13 +49,18 @@ func (p *Passage) Why(took time.Duration, now host.Instant) command.Why {
 	switch {
 	case why.OnNode >= max(why.Held, why.Queued):
 	case q.setback.at >= now.Add(-took) && q.setback.cause != "":
-		why.Cause = q.setback.cause
+		why.Cause, why.Node = q.setback.cause, cmp.Or(q.setback.node, why.Node)
 	case why.Held > why.Queued:
 		why.Cause = causeHeld
 	default:
 		why.Cause = causeQueue
 	}
 	return why
+}
+
+// IsVague reports that the partition's active may know a better cause.
+func IsVague(why command.Why) bool {
+	return why.Partition >= 0 && (why.Cause == causeNode || why.Cause == causeQueue || why.Cause == causeHeld)
 }
 
 // Abridged returns the request as the slow log shows it.

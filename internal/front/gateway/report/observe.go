@@ -26,6 +26,7 @@ import (
 type Report struct {
 	*admin.Gateway
 	Count CountScope `json:"count,omitempty"`
+	Slow  *Slow      `json:"slow,omitempty"`
 }
 
 // Figures is the answer to a Report.
@@ -35,6 +36,7 @@ type Figures struct {
 	Stopped bool `json:"stopped,omitempty"`
 	// Copies answers a Count, as a []Count in CBOR. Thousands of them in JSON would hold up a worker.
 	Copies []byte `json:"copies,omitempty"`
+	Blame  *Blame `json:"blame,omitempty"`
 }
 
 const (
@@ -167,6 +169,10 @@ func (r *Reporter) Hear(l *link.Link, text []byte) error {
 	var f Figures
 	if err := json.Unmarshal(text, &f); err != nil {
 		return err
+	}
+	if b := f.Blame; b != nil {
+		r.board.SlowLog.Amend(b.Entry, b.Cause, b.Node)
+		return nil
 	}
 	if f.Totals == nil {
 		return r.hearCounts(l, f.Copies)
