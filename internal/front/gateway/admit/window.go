@@ -181,8 +181,9 @@ func (t *Turns) release(win *Window, weight int) {
 
 // NoteMoved counts an answer, by which the window grows.
 func (t *Turns) NoteMoved(win *Window, weight int, took time.Duration) {
-	p := &win.pace
-	p.answerTime, win.MovedAt = t.blend(p.answerTime, took, t.Now.Sub(win.MovedAt)), t.Now
+	// The first answer after a stall may be to the youngest request. Its own time would make the lump that follows look like a pace.
+	p, gap := &win.pace, t.Now.Sub(win.MovedAt)
+	p.answerTime, win.MovedAt = t.blend(p.answerTime, max(took, gap), gap), t.Now
 	p.done.Add(weight, t.Now, p.span(t))
 	win.Done.Add(weight, t.Now, t.Period())
 	for _, sum := range win.Stage.Sums() {
