@@ -39,6 +39,8 @@ type crowd struct {
 	// rate is the commands a second that are sent regardless of replies. If it is nil, each connection sends its next
 	// batch when the last is answered.
 	rate func(elapsed time.Duration) float64
+	// meanwhile, if not nil, begins with the load.
+	meanwhile func() error
 }
 
 // slice is what happened in one step.
@@ -92,6 +94,11 @@ func offer(ctx context.Context, lasts time.Duration, crowds ...crowd) ([]timelin
 	}
 	var group errgroup.Group
 	began := load.Now()
+	for _, c := range crowds {
+		if c.meanwhile != nil {
+			group.Go(c.meanwhile)
+		}
+	}
 	for _, l := range slices.Concat(lanes...) {
 		l.began = began
 		defer context.AfterFunc(ctx, l.Stop)()

@@ -12,6 +12,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
+
+	"example.com/baton/benchmarks/rig"
 )
 
 const (
@@ -69,7 +71,7 @@ func spread(ctx context.Context, c crowd, addrs []string) (thousands float64, er
 }
 
 // hotPage reads one large key.
-func hotPage(ctx context.Context, gateways []string) (figures []figure, err error) {
+func hotPage(ctx context.Context, _ rig.Cluster, gateways []string) (figures []figure, err error) {
 	p, writer := newPage(), redis.NewClient(&redis.Options{Addr: gateways[0], MaxRetries: -1})
 	defer writer.Close()
 	if err := p.edit(ctx, writer); err != nil {
@@ -91,7 +93,7 @@ func hotPage(ctx context.Context, gateways []string) (figures []figure, err erro
 }
 
 // hotHolds holds free seats of one event. Each gateway's link is served by another worker, if the node has that many.
-func hotHolds(ctx context.Context, gateways []string) ([]figure, error) {
+func hotHolds(ctx context.Context, _ rig.Cluster, gateways []string) ([]figure, error) {
 	c := crowd{conns: 64, threads: *threads, batch: 16, mix: holding}
 	one, errOne := spread(ctx, c, gateways[:1])
 	all, errAll := spread(ctx, c, gateways)

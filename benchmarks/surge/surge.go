@@ -22,7 +22,7 @@ import (
 var (
 	flags = pflag.NewFlagSet("surge", pflag.ContinueOnError)
 
-	pattern   = flags.String("cases", "", "regular expression for the cases: surge, singles, connections, neighbours, page, holds (default: all)")
+	pattern   = flags.String("cases", "", "regular expression for the cases: surge, singles, kill, freeze, slow-node, slow-link, connections, neighbours, page, holds (default: all)")
 	firstCore = flags.Int("gateway-core", 20, "the first of the gateways' four cores")
 	crowds    = flags.IntSlice("gateways", []int{1, 16, 64}, "how many a surge goes through, in turn")
 	rounds    = flags.Int("rounds", 3, "runs of each version, in turn")
@@ -50,8 +50,8 @@ type trial struct {
 	name                string
 	systems             []rig.System
 	gateways, consumers int
-	// measure is given the gateways of a new cluster, or in place of each the primary of a Valkey.
-	measure func(ctx context.Context, gateways []string) ([]figure, error)
+	// measure is given a new cluster and its gateways, or in place of each the primary of a Valkey.
+	measure func(ctx context.Context, c rig.Cluster, gateways []string) ([]figure, error)
 }
 
 func run(ctx context.Context, r *rig.Rig) error {
@@ -68,13 +68,18 @@ func run(ctx context.Context, r *rig.Rig) error {
 	rig.Header(titles...)
 	var trials []trial
 	for _, n := range *crowds {
-		trials = append(trials, trial{"surge", batons, n, surgeConsumers, surgeOf(16, "batches")},
-			trial{"singles", batons, n, surgeConsumers, surgeOf(1, "single commands")})
+		trials = append(trials, trial{"surge", batons, n, surgeConsumers, surge{16, "batches", nil}.measure},
+			trial{"singles", batons, n, surgeConsumers, surge{1, "single commands", nil}.measure})
+		for _, f := range faults {
+			trials = append(trials, trial{f.name, batons, n, surgeConsumers, surge{16, "batches, " + f.title, f.fault}.measure})
+		}
 	}
 	trials = append(trials, trial{"connections", batons, 1, 0, connections}, trial{"neighbours", batons, 2, 0, neighbours},
 		trial{"page", all, gatewayCores, 0, hotPage}, trial{"holds", all, gatewayCores, 0, hotHolds})
 	for _, t := range trials {
-		if wanted.MatchString(t.name) {
+		if t.name == "slow-link" && wanted.MatchString(t.name) && !hasOwnNetwork() {
+			rig.Row("A slow link", "skipped: it needs a network with only a loopback, as `unshare --net` gives")
+		} else if wanted.MatchString(t.name) {
 			if err := t.compare(ctx, r); err != nil {
 				return fmt.Errorf("%s: %w", t.name, err)
 			}
@@ -130,7 +135,7 @@ func (t trial) runOn(ctx context.Context, c rig.Cluster) ([]figure, error) {
 	for range t.consumers {
 		consumers.Go(func() error { return follow(following, c) })
 	}
-	figures, err := t.measure(ctx, addrs)
+	figures, err := t.measure(ctx, c, addrs)
 	stop()
 	return figures, errors.Join(err, consumers.Wait())
 }
@@ -164,21 +169,31 @@ func steady(rate float64) func(time.Duration) float64 {
 	return func(time.Duration) float64 { return rate }
 }
 
-func surgeOf(batch int, name string) func(context.Context, []string) ([]figure, error) {
-	return func(ctx context.Context, gateways []string) ([]figure, error) {
-		return surge(ctx, gateways, batch, name)
-	}
+// surge offers 30% of the capacity, then a multiple of it, and then 30% again. The capacity is always that for batches of 16.
+type surge struct {
+	batch int
+	name  string
+	fault fault // or nil
 }
 
-// surge offers 30% of the capacity, then a multiple of it, and then 30% again. The capacity is always that for batches of 16.
-func surge(ctx context.Context, gateways []string, batch int, name string) ([]figure, error) {
+func (s surge) measure(ctx context.Context, cluster rig.Cluster, gateways []string) ([]figure, error) {
 	const begins, ends, lasts = 2 * warmup, 2*warmup + measured, 15 * time.Second
 	c := crowd{addrs: gateways, conns: *pipelines, threads: *threads, batch: 16, mix: browsing}
 	most, err := capacity(ctx, c)
 	if err != nil {
 		return nil, err
 	}
-	c.batch = batch
+	if s.fault != nil {
+		victim, err := victimOf(ctx, cluster.(rig.Baton))
+		if err != nil {
+			return nil, err
+		}
+		c.meanwhile = func() error {
+			time.Sleep(begins + faultDelay)
+			return s.fault(victim, most/float64(len(cluster.Addrs())), ends-begins-faultDelay)
+		}
+	}
+	c.batch = s.batch
 	c.rate = func(at time.Duration) float64 {
 		if begins <= at && at < ends {
 			return *multiple * most
@@ -192,7 +207,7 @@ func surge(ctx context.Context, gateways []string, batch int, name string) ([]fi
 	t := got[0]
 	return []figure{
 		{fmt.Sprintf("Capacity through %d gateways, thousands a second", len(gateways)), most / 1e3},
-		{"Served in a surge of " + name + ", over that", t.rate(begins, ends) / most},
+		{"Served in a surge of " + s.name + ", over that", t.rate(begins, ends) / most},
 		{"p99 of those after the first second, s", t.between(begins+time.Second, ends).took.Latency().P99 / 1e3},
 		{"In doubt", float64(t.between(0, lasts).due[inDoubt])},
 		{"Recovery, s", t.recovery(ends, t.between(warmup, begins-step).took.Latency().P99)},
@@ -211,7 +226,7 @@ func (t timeline) recovery(from time.Duration, usualMs float64) float64 {
 }
 
 // connections compares few connections with many, each of which has one command under way.
-func connections(ctx context.Context, gateways []string) ([]figure, error) {
+func connections(ctx context.Context, _ rig.Cluster, gateways []string) ([]figure, error) {
 	c := crowd{addrs: gateways[:1], conns: 512, threads: *threads, batch: 1, mix: browsing}
 	few, err := capacity(ctx, c)
 	if err != nil {
@@ -223,7 +238,7 @@ func connections(ctx context.Context, gateways []string) ([]figure, error) {
 }
 
 // neighbours times the rest of an on-sale, while one event is offered twice the holds that it can serve.
-func neighbours(ctx context.Context, gateways []string) ([]figure, error) {
+func neighbours(ctx context.Context, _ rig.Cluster, gateways []string) ([]figure, error) {
 	const lasts = warmup + measured
 	rest := crowd{addrs: gateways[:1], conns: 1000, threads: 1, batch: 1, mix: browsing, rate: steady(10_000)}
 	event := crowd{addrs: gateways[:1], conns: 64, threads: 1, batch: 16, mix: holding}
