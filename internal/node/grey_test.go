@@ -88,6 +88,22 @@ func TestAPostThatSlowsWhoeverHoldsItIsNotPassedRound(t *testing.T) {
 	}
 }
 
+// A host that takes a machine's cores stops its pulse too.
+func TestALargeClusterLearnsFromTwoFalseFailovers(t *testing.T) {
+	f, observer := settled(t)
+	controller, failedOver := f.controller(), 0
+	failures, _ := f.writers(observer)
+	for _, n := range slices.DeleteFunc(slices.Clone(f.nodes[12:]), func(n *fleetNode) bool { return n == controller })[:8] {
+		f.pause(n, 110*ms)
+		if f.run(700 * ms); controller.Map().Node(n.Self()).Shunned {
+			failedOver++
+		}
+	}
+	if failedOver != 2 || len(*failures) > 0 {
+		t.Errorf("%d live nodes were failed over, and these writes failed: %q", failedOver, *failures)
+	}
+}
+
 // keepStarving has a node wait for a core for so long, whenever it has run for so long.
 func (f *fleet) keepStarving(n *fleetNode, runs, waits func() time.Duration) {
 	f.world.After(runs(), func() {
@@ -99,18 +115,42 @@ func (f *fleet) keepStarving(n *fleetNode, runs, waits func() time.Duration) {
 	})
 }
 
-func TestASlowControllerStaysWhileTheOthersAreShortOfCoresToo(t *testing.T) {
-	f, observer := settled(t)
-	controller, dice := f.controller(), rand.New(rand.NewPCG(*fleetSeed, 0))
-	about := func(mean time.Duration) func() time.Duration {
-		return func() time.Duration { return mean*9/10 + time.Duration(dice.Int64N(int64(mean/5))) }
-	}
-	others := slices.DeleteFunc(slices.Clone(f.nodes), func(n *fleetNode) bool { return n == controller })
+// about returns times within a tenth of a mean.
+func about(dice *rand.Rand, mean time.Duration) func() time.Duration {
+	return func() time.Duration { return mean*9/10 + time.Duration(dice.Int64N(int64(mean/5))) }
+}
+
+// crowd leaves all nodes but the controller short of cores, and returns them.
+func (f *fleet) crowd(dice *rand.Rand) (controller *fleetNode, others []*fleetNode) {
+	controller = f.controller()
+	others = slices.DeleteFunc(slices.Clone(f.nodes), func(n *fleetNode) bool { return n == controller })
 	for _, n := range others {
-		f.keepStarving(n, about(100*ms), about(35*ms))
+		f.keepStarving(n, about(dice, 100*ms), about(dice, 35*ms))
 	}
 	f.run(11 * time.Second) // so it has shown that it can keep up in the post
-	f.keepStarving(controller, about(30*ms), about(330*ms))
+	return controller, others
+}
+
+// It admits to pauses as they all do, but another would do better.
+func TestAControllerWhoseDiskHangsResignsAmongCrowdedPeers(t *testing.T) {
+	f, observer := settled(t)
+	dice := rand.New(rand.NewPCG(*fleetSeed, 0))
+	controller, _ := f.crowd(dice)
+	f.keepStarving(controller, about(dice, 100*ms), about(dice, 60*ms))
+	failures, longest := f.writers(controller)
+	f.run(time.Second)
+	controller.machine.Disk().Stall(time.Hour)
+	f.timeUntil("it is shunned", func() bool { return observer.Map().Node(controller.Self()).Shunned })
+	if f.run(500 * ms); len(*failures) > 0 || *longest > time.Second {
+		t.Errorf("the slowest write took %v, and these failed: %q", *longest, *failures)
+	}
+}
+
+func TestASlowControllerStaysWhileTheOthersAreShortOfCoresToo(t *testing.T) {
+	f, observer := settled(t)
+	dice := rand.New(rand.NewPCG(*fleetSeed, 0))
+	controller, others := f.crowd(dice)
+	f.keepStarving(controller, about(dice, 30*ms), about(dice, 330*ms))
 	f.timeUntil("it is found slow", func() bool { return observer.Map().Node(controller.Self()).Slow == admin.SlowProcess })
 	victim := others[len(others)-1]
 	victim.process.Kill()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/platform/host"
 )
 
@@ -62,6 +63,37 @@ func (d *Detector) needed(now host.Instant) time.Duration {
 	const memory = 150 * time.Second
 	if m := &d.mistakes; m[1].peer != nil && now.Sub(m[1].ended) <= memory {
 		return min(2*min(m[0].length, m[1].length), d.timing.Timeout+d.timing.MostSlack)
+	}
+	return 0
+}
+
+// acquittal is when a node of a large cluster was taken back at once, after a failover.
+//
+// There each node has few of the others as its peers, and would have to meet two mistakes of its own before it learnt.
+// So all learn from those of the whole cluster. They are given only enough to outlast a host that takes a machine's
+// cores for a moment, since every real failure is then noticed that much later (journal/pulse.md).
+type acquittal struct {
+	node partmap.NodeID
+	at   host.Instant
+}
+
+// AcquitAny is Acquit for any node of a large cluster.
+func (d *Detector) AcquitAny(node partmap.NodeID, down time.Duration, now host.Instant) {
+	last := d.acquittals[0]
+	switch {
+	case down > d.timing.Silence:
+	case last.node == node || last.at != 0 && now.Sub(last.at) <= d.timing.Silence:
+		d.acquittals[0].at = now
+	default:
+		d.acquittals = [2]acquittal{{node, now}, last}
+	}
+}
+
+// neededByCluster is the timeout that those call for, or 0.
+func (d *Detector) neededByCluster(now host.Instant) time.Duration {
+	const slack, memory = 150 * time.Millisecond, 10 * time.Minute
+	if at := d.acquittals[1].at; at != 0 && now.Sub(at) <= memory {
+		return d.timing.Timeout + slack
 	}
 	return 0
 }

@@ -3,6 +3,8 @@ package detect
 import (
 	"testing"
 	"time"
+
+	"example.com/baton/internal/cluster/partmap"
 )
 
 // hiccup pauses each actor in turn, so seldom that the last stall has faded, and counts those that are suspected.
@@ -73,6 +75,27 @@ func TestOtherNodesMistakesRaiseTheTimeout(t *testing.T) {
 			}
 		}
 		if s.Timeout() != c.want {
+			t.Errorf("%s: the timeout is %v, want %v", name, s.Timeout(), c.want)
+		}
+	}
+}
+
+func TestTwoFalseFailoversAnywhereRaiseTheTimeoutForTenMinutes(t *testing.T) {
+	for name, c := range map[string]struct {
+		second          partmap.NodeID
+		gap, down, want time.Duration
+	}{
+		"two nodes":      {2, time.Minute, 20 * ms, 200 * ms},
+		"one node twice": {1, time.Minute, 20 * ms, 50 * ms},
+		"one hiccup":     {2, 10 * ms, 20 * ms, 50 * ms},
+		"real outages":   {2, time.Minute, time.Second, 50 * ms},
+		"far apart":      {2, 11 * time.Minute, 20 * ms, 50 * ms},
+	} {
+		s := newStage(3, true)
+		s.AcquitAny(1, c.down, s.now)
+		s.run(c.gap)
+		s.AcquitAny(c.second, c.down, s.now)
+		if s.run(time.Second); max(s.Timeout(), s.timing.Timeout) != c.want {
 			t.Errorf("%s: the timeout is %v, want %v", name, s.Timeout(), c.want)
 		}
 	}
