@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -105,6 +106,29 @@ func TestTransactionsThatNeedAPartitionWhichStaysOutAreRefusedAtOnce(t *testing.
 	c.failsOften(both)
 	w.pass(200 * ms)
 	w.takesAtMost(20*ms, func() { c.says(both, "-UNAVAILABLE…") })
+}
+
+func TestACommandBehindAWriteInDoubtHoldsUpNoSharedConnection(t *testing.T) {
+	for name, c := range map[string]struct{ doubtful, behind string }{
+		"behind a crossing": {"DEL a FAR", "GET {FAR}other"},
+		"a crossing behind": {"INCR a", "MGET a FAR"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, gateway.Config{})
+			far := w.keyApartFrom("a")
+			behind, conn := strings.ReplaceAll(c.behind, "FAR", far), w.dial().says("DEL a "+far, ":0").says("INCR a", ":1")
+			w.Cut(w.front, w.active("a"))
+			conn.says(strings.ReplaceAll(c.doubtful, "FAR", far), "-UNKNOWN…")
+			w.pass(200 * ms)
+			conn.send(behind)
+			w.pass(50 * ms)
+			w.takesAtMost(20*ms, func() { conn.send("PING").expect("-UNAVAILABLE…", "+PONG") })
+			w.After(300*ms, w.HealAll)
+			if reply := conn.send(behind).next(); reply.Kind == '-' {
+				t.Errorf("alone, it did not wait for the outage's end: %s", reply)
+			}
+		})
+	}
 }
 
 // failsOften sends a command several times, a moment apart, and expects each to time out.

@@ -90,15 +90,15 @@ func (c *client) orderAroundCrossings(st *step) verdict {
 	case c.multi.Open() && st.spec.Name != "exec":
 		return starts
 	case !crosses && st.spec.Blocks(): // which has a timeout of its own in which to wait for one in doubt
-		return c.awaitCrossings(func(x *queue.Crossing) bool { return !x.InDoubt && c.reaches(st, &x.Span) })
+		return c.awaitCrossings(st, func(x *queue.Crossing) bool { return !x.InDoubt && c.reaches(st, &x.Span) })
 	case !crosses:
-		return c.awaitCrossings(func(x *queue.Crossing) bool { return c.reaches(st, &x.Span) })
+		return c.awaitCrossings(st, func(x *queue.Crossing) bool { return c.reaches(st, &x.Span) })
 	}
 	s, why := c.spanOf(st)
 	if why != "" || len(s.Slots) == 0 {
 		return starts
 	}
-	if v := c.awaitCrossings(func(x *queue.Crossing) bool { return slices.ContainsFunc(s.Partitions, x.Has) }); v != starts {
+	if v := c.awaitCrossings(st, func(x *queue.Crossing) bool { return slices.ContainsFunc(s.Partitions, x.Has) }); v != starts {
 		return v
 	}
 	mayPublish := st.mayPublish || c.multi.Open() && c.multi.request.MayPublish
@@ -106,9 +106,18 @@ func (c *client) orderAroundCrossings(st *step) verdict {
 		return waits
 	}
 	if c.doubtsOn(&s) {
-		return c.waitsOrExpires()
+		return c.awaitOutcome(st, &s)
 	}
 	return starts
+}
+
+// awaitOutcome has a command wait for that of a write in doubt. All the input behind it would wait too, so if there is
+// any, it does not wait for a partition that is known to be out.
+func (c *client) awaitOutcome(st *step, s *span.Span) verdict {
+	if c.Socket.Buffered() > len(st.text) && c.account.AnyLongOut(s) {
+		return expires
+	}
+	return c.waitsOrExpires()
 }
 
 func (c *client) waitsOrExpires() verdict {
@@ -119,13 +128,13 @@ func (c *client) waitsOrExpires() verdict {
 }
 
 // awaitCrossings has the next command wait for those of the client's that are in its way.
-func (c *client) awaitCrossings(inTheWay func(*queue.Crossing) bool) verdict {
+func (c *client) awaitCrossings(st *step, inTheWay func(*queue.Crossing) bool) verdict {
 	c.crossings = slices.DeleteFunc(c.crossings, (*queue.Crossing).Over)
 	for _, x := range slices.Backward(c.crossings) {
 		switch {
 		case x.Account != c.account || !inTheWay(x):
 		case x.InDoubt:
-			return c.waitsOrExpires()
+			return c.awaitOutcome(st, &x.Span)
 		default:
 			c.WaitFor(x.Request)
 			return waits

@@ -24,14 +24,24 @@ type outage struct {
 
 // StaysOut reports whether to refuse a command for the queue's partition.
 func (q *Queue) StaysOut() bool {
+	return q.outage.failures >= failuresOfAnOutage && q.outage.failedAt >= q.AnsweredAt && q.isLongOut()
+}
+
+// isLongOut reports that the partition has given no sign of life for a whole timeout.
+func (q *Queue) isLongOut() bool {
 	a := q.Account
-	if q.outage.failures < failuresOfAnOutage || q.outage.failedAt < q.AnsweredAt || !q.isOut() || a.Nodes.ShutOut() {
+	if !q.isOut() || a.Nodes.ShutOut() {
 		return false
 	}
 	return a.Now.Sub(max(q.AnsweredAt, q.outage.hopeAt, a.Standstill.Ended, a.Nodes.JoinedAt)) >= a.Nodes.Timeout
 }
 
-// AnyStaysOut is that for a span.
+// AnyLongOut is that for a span.
+func (a *Account) AnyLongOut(s *span.Span) bool {
+	return slices.ContainsFunc(s.Partitions, func(p int) bool { return a.Queues[p].isLongOut() })
+}
+
+// AnyStaysOut is StaysOut for a span.
 func (a *Account) AnyStaysOut(s *span.Span) bool {
 	return slices.ContainsFunc(s.Partitions, func(p int) bool { return a.Queues[p].StaysOut() })
 }
