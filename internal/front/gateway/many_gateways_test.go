@@ -378,6 +378,37 @@ func TestGatewaysThatRefuseKeepTheirShare(t *testing.T) {
 	}
 }
 
+// Together the batches are half a second of work, so most have to wait at the gateway. A few writes then come
+// too late to start.
+func TestACrowdThatAwaitsItsBatchesIsNotTakenForAFlood(t *testing.T) {
+	const batch, turns = 5, 4
+	r := newRush(t, 1, format.Latest)
+	conns := make([]*conn, 300)
+	for i := range conns {
+		conns[i] = r.dialFrom(r.clients, r.fronts[0].Name()+":6379")
+	}
+	r.began, r.unanswered = r.Now(), len(conns)*batch*turns
+	for _, c := range conns {
+		r.clients.Go(func() {
+			replies := bufio.NewReader(c)
+			for range turns {
+				var commands resp.Writer
+				for range batch {
+					commands.Strings(rushIncrement(r.Rand().IntN(rushKeys))...)
+				}
+				sent := r.Now() - r.began
+				_, _ = c.Write(commands.Buf) // a failure shows in the reply
+				for range batch {
+					r.take(replies, sent)
+				}
+			}
+		})
+	}
+	if refused := r.finish(); refused > len(r.outcomes)/100 {
+		t.Errorf("%d commands were refused", refused)
+	}
+}
+
 // The nodes read their links meanwhile, and then report a long time to save.
 func TestAStallOfAllDisksAtTheStartOfASurgeLeavesNoWriteInDoubt(t *testing.T) {
 	t.Parallel()

@@ -34,6 +34,7 @@ type Waiter struct {
 	Arrears     arrears
 	behindAt    host.Instant // when it was last counted as behind
 	floodsUntil host.Instant
+	rest        rest
 
 	// Where it stands, if line is not nil.
 	Line   *Line
@@ -49,6 +50,9 @@ type Waiter struct {
 func (t *Turns) LineUp(l *Line, c *Waiter, weight int, until host.Instant) {
 	if l.Waiting == 0 {
 		l.Since = t.Now
+	}
+	if l == &t.Line && t.resumes(c) {
+		weight = 0
 	}
 	t.tickets++
 	t.Waiting++

@@ -26,7 +26,9 @@ const (
 	// leastBacklogBytes is more than a few commands that were sent together.
 	leastBacklogBytes = 2 << 10
 	// A backlog under mostBatchBytes, to which nothing is added, is a batch whose client awaits its replies.
-	mostBatchBytes = 8 << 10
+	mostBatchBytes = 64 << 10
+	// leastSurgeBytes is the backlog from which a client counts towards ending a fault's excuse.
+	leastSurgeBytes = 8 << 10
 	// refillTime is how soon the rest of a backlog arrives, once the socket has room for it.
 	refillTime = 20 * time.Millisecond
 	// A backlog gets so many times as long to clear as the fault that left it lasted, up to two timeouts.
@@ -143,7 +145,7 @@ func (b *arrears) paceIn(span time.Duration, now host.Instant) int {
 func (t *Turns) reviewExcuse(c *Waiter, in Input) {
 	o, period := &t.Overload, 2*t.Config.RefuseAfter
 	backlog, pace := o.backlog.Add(in.Backlog, t.Now, period), o.pace.Add(c.Arrears.paceIn(t.Config.Timeout, t.Now), t.Now, period)
-	if backlog < pace || in.Backlog < mostBatchBytes {
+	if backlog < pace || in.Backlog < leastSurgeBytes {
 		return
 	}
 	t.countAsBehind(c)
@@ -192,7 +194,9 @@ func (t *Turns) countBehind(more int) int {
 }
 
 // RunDry is called when the client has no more input.
-func (b *arrears) RunDry(now host.Instant) {
+func (c *Waiter) RunDry(now host.Instant) {
+	b := &c.Arrears
+	c.rest.until = 0
 	if !b.Refusing {
 		*b = arrears{}
 	} else if b.dryAt == 0 {

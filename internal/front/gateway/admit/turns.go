@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.com/baton/internal/front/gateway/base"
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 )
 
@@ -64,7 +65,11 @@ func (t *Turns) TurnIn(l *Line) int {
 	if l == &t.Line {
 		least = leastWorkerTurn
 	}
-	return min(max(2*t.Lately(l)/(l.Waiting+1), least), turnWeight)
+	round := 2 * t.Lately(l)
+	if l == &t.Line && t.Refuses() { // what is served has waited once round the line
+		round = t.Lately(l) * 5 / 4
+	}
+	return min(max(round/(l.Waiting+1), least), turnWeight)
 }
 
 // ServeLines ends a round's starting of commands. The windows' lines have a round's room of their own, so that neither
@@ -89,7 +94,32 @@ func (t *Turns) ServeLines() {
 
 func (t *Turns) giveTurn(l *Line) {
 	t.From, t.Left = l, t.TurnIn(l)
-	t.Client = t.next(l)
-	t.Client.TakeTurn()
-	t.Client = nil
+	c := t.next(l)
+	own := l == &t.Line
+	if own && c.rest.until != 0 {
+		t.Left = c.rest.weight
+	} else if own && t.Refuses() {
+		c.rest.until = t.Now.Add(t.Period())
+	}
+	t.Client = c
+	c.TakeTurn()
+	if t.Client = nil; own {
+		c.rest.weight = t.Left
+	}
+}
+
+// rest is what a client has left of a turn in its worker's line, while commands are being refused. Most turns are cut
+// short, as by a write that must wait a moment for a read. If the client then went to the back, what it is served would
+// have waited several times round the line.
+type rest struct {
+	weight int
+	until  host.Instant // or 0 if it has none
+}
+
+// resumes is given a client that joins its worker's line, and reports whether that is to go on with its turn.
+func (t *Turns) resumes(c *Waiter) bool {
+	if t.Client == c || t.Now >= c.rest.until || c.rest.weight <= 0 && !c.Arrears.Refusing {
+		c.rest.until = 0
+	}
+	return c.rest.until != 0
 }

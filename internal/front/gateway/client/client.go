@@ -231,7 +231,7 @@ func (c *client) process() {
 	}
 	if !c.Socket.Unread() {
 		c.backlogSince = 0
-		c.waiting.Arrears.RunDry(c.worker.Now)
+		c.waiting.RunDry(c.worker.Now)
 	} else if wasStalled {
 		c.task.Post() // the socket does not tell again of input that came meanwhile
 	}

@@ -176,9 +176,11 @@ func (c *client) staysInLine() bool {
 }
 
 // readsAtItsTurn reports that a client has no reason to read before then. With less input it has one: a subscription may
-// come, which other clients' reads must follow (unconfirmed.go).
+// come, which other clients' reads must follow (unconfirmed.go). That is not kept up for a flood, whose every packet
+// would cost a read.
 func (c *client) readsAtItsTurn() bool {
-	return c.waiting.Line == &c.worker.turns.Line && len(c.Socket.Input()) >= readAheadBytes && !c.changes.underWay()
+	t := &c.worker.turns
+	return c.waiting.Line == &t.Line && (len(c.Socket.Input()) >= readAheadBytes || t.Floods(&c.waiting)) && !c.changes.underWay()
 }
 
 func (c *client) takeTurn() {
