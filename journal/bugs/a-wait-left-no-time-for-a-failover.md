@@ -19,4 +19,4 @@
 
 **The checker.** `P8 prompt` allows that tenth to a transaction or bundle across slots that writes or watches, and to nothing else (`TestOnlyACrossingThatWritesMayBeATenthLate`). The rule for a calm is as it was.
 
-**What is left.** A wait of over 0.7 s, and then a starved node, still ends in doubt. No gateway can prevent that within its clients' timeouts, so P8 now names it. A calm that meets it still fails.
+**What is left.** A wait of over 0.7 s, and then a starved node, still ends in doubt. Its home may commit and be starved at that very moment, and nobody knows of that commit for 1.26 s. So a gateway can only refuse it sooner with no fault, or answer after its client has sent it again. P8 names the case. A calm that meets it still fails.

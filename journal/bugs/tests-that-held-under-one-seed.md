@@ -15,6 +15,8 @@ To repeat it, add a number from the environment to the seed of `dice` and to `se
 | `TestRestartsOfAllDoNotAddUpInALifetime` | 2 of 12 | A partition's lag could creep to 250 ms, on top of up to 10 by which its node's clock was late. | None to the test. The lag stops at 240 (`TestALagLeavesRoomForALateNodesClock`). | 1 of 24 |
 | `TestTheLastCurrentDiskSetsAsideWhatTwoOldOnesLost` | 6 of 30 | Since piles, a disk may learn that a write is saved only [from the next but one](limit-two-old-disks.md). A pause between the writes did not help. To refuse such a record would take a busy replica off its piles. | It makes one more write. | 0 of 40 |
 | `TestAForcedRecoveryRevivesNoRefusedWrite` | 1 of 30 | It could heal its cut before the replicas had sealed, and the write then rightly survived. | It waits 50 ms first. | 0 of 40 |
+| `TestCrowdsThatWriteTheSameKeysAreServed` | 10 of 24 | [The nodes'](waiters-left-their-convoy.md) | None to the test | 0 of 120 |
+| `TestManyGatewaysMakeRoomForDisksThatStaySlow` | 12 of 48 | A link that had been told of quick saves kept its least credit for 570 ms, until its next report. | None to the test. A link with waiting clients and no answer since its last report sends another after 75 ms. | 1 of 144 |
 | `TestAVoterThatMissedTheirEntriesLearnsTheFloors` | 1 of 48 | Its last read met a handover. | It lets the cluster settle first. | 0 of 24 |
 
 The restarts' last failure was 0.6 ms over the limit. `TestABareWriteBehindACommandThatMetAnOutageHasTimeToRun` fails under 2 seeds of 100, and was not traced. Nor was one failure in 14 seeds of `TestALinkThatSuddenlySlowsLeavesNoWriteInDoubt`, at 08f576eb.
