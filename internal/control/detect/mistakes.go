@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/admin"
-	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/platform/host"
 )
 
@@ -73,12 +72,12 @@ func (d *Detector) needed(now host.Instant) time.Duration {
 // So all learn from those of the whole cluster. They are given only enough to outlast a host that takes a machine's
 // cores for a moment, since every real failure is then noticed that much later (journal/pulse.md).
 type acquittal struct {
-	node partmap.NodeID
+	node uint64
 	at   host.Instant
 }
 
 // AcquitAny is Acquit for any node of a large cluster.
-func (d *Detector) AcquitAny(node partmap.NodeID, down time.Duration, now host.Instant) {
+func (d *Detector) AcquitAny(node uint64, down time.Duration, now host.Instant) {
 	last := d.acquittals[0]
 	switch {
 	case down > d.timing.Silence:

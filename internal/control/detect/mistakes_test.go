@@ -3,8 +3,6 @@ package detect
 import (
 	"testing"
 	"time"
-
-	"example.com/baton/internal/cluster/partmap"
 )
 
 // hiccup pauses each actor in turn, so seldom that the last stall has faded, and counts those that are suspected.
@@ -82,7 +80,7 @@ func TestOtherNodesMistakesRaiseTheTimeout(t *testing.T) {
 
 func TestTwoFalseFailoversAnywhereRaiseTheTimeoutForTenMinutes(t *testing.T) {
 	for name, c := range map[string]struct {
-		second          partmap.NodeID
+		second          uint64
 		gap, down, want time.Duration
 	}{
 		"two nodes":      {2, time.Minute, 20 * ms, 200 * ms},
