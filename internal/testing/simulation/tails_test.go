@@ -21,7 +21,8 @@ func (c *cluster) setAside(s *server, kind func(name string) bool) (keyBlocks in
 		if !kind(name) {
 			continue
 		}
-		r, err := history.NewOrphanReader(bytes.NewReader(image.Read(name)), name)
+		file := append(image.Read(name), make([]byte, 16)...) // which leaves out the zeros that may end a checksum
+		r, err := history.NewOrphanReader(bytes.NewReader(file), name)
 		if err == nil {
 			err = r.Visit(func([]byte) error { keyBlocks++; return nil }, func(_ record.Index, rec record.Record) error {
 				if rec.Kind() != record.KindChanges || rec.Seq() <= r.Kept || len(rec.Body()) == 0 {
@@ -109,7 +110,10 @@ func (c *cluster) cutPowerUnderAWrite(value string) (last *server) {
 	for _, s := range set[1:] {
 		s.start()
 	}
-	c.expect(c.await("a restart without it", roleLimit, func() bool { return c.active() != last && c.active().answersReads(0) }))
+	c.expect(c.await("a restart without it", roleLimit, func() bool {
+		s := c.active()
+		return s != last && s.view() != nil && s.answersReads(0)
+	}))
 	last.start()
 	c.expect(c.pass(roleLimit))
 	c.expect(c.settle())
