@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"sync/atomic"
 	"time"
 
@@ -57,6 +58,9 @@ func (s *session) opensGatewayLink(spec *command.Spec) bool {
 
 // readsEventName reports whether a key is named like a channel of key events, on which any write may publish.
 func readsEventName(r *request) bool {
+	if r.spec.OneKey() && !bytes.HasPrefix(r.args[1], []byte("_")) { // as nearly all are
+		return false
+	}
 	for key := range r.spec.Keys(r.args) {
 		if _, is := command.ParseKeyChannel(key); is {
 			return true

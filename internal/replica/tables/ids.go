@@ -60,6 +60,10 @@ func keepText(r record.Record, b []byte) string {
 		return ":1\r\n"
 	case ":0\r\n":
 		return ":0\r\n"
+	case "$-1\r\n":
+		return "$-1\r\n"
+	case "_\r\n":
+		return "_\r\n"
 	}
 	return string(b)
 }
