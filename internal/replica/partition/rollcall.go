@@ -56,19 +56,16 @@ func (c *Copy) callRoll(route frame.Route, lane *frame.Lane) *frame.Frame {
 	return f
 }
 
-// noteCall keeps a roll call for disturb to wake. It forgets those that are over only to make room, since each is a cache miss.
+// noteCall keeps a roll call for disturb to wake, and forgets the oldest ones if they are over.
 func (l *lead) noteCall(f *frame.Frame) {
 	if n := len(l.calls); n > 0 && l.calls[n-1] == f {
 		return
 	}
-	if len(l.calls) == cap(l.calls) {
-		over := 0
-		for over < len(l.calls) && l.calls[over].Progress().Settled() {
-			over++
-		}
-		l.calls = slices.Delete(l.calls, 0, over)
+	over := 0
+	for over < len(l.calls) && l.calls[over].Progress().Settled() {
+		over++
 	}
-	l.calls = append(l.calls, f)
+	l.calls = append(slices.Delete(l.calls, 0, over), f)
 }
 
 // pollCall is pollFrame for the roll call.
