@@ -18,6 +18,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [struct-copies](struct-copies.md): The seventh: why direct commands had slowed, a profile-guided build, and pacing that failed
 - [short-way](short-way.md): The eighth: a second path for plain commands, and one gate for a turn's answers
 - [piles](piles.md): Replicas that take packets without visiting their copies; quicker applying, streams and ticks
+- [stalls](stalls.md): The ninth: why fewer instructions no longer help, and what keeps the nodes from their targets
 - [waking-clients](waking-clients.md): Why a core idles flat out, and writing replies so that fewer wake their readers
 - [cost-of-links](cost-of-links.md): Request ids and spare sheaves on a node with many gateways, and the profile that remains
 - [one-machine](one-machine.md): What stops one node from scaling to many cores; searches of long lists

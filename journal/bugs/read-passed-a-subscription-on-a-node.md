@@ -10,7 +10,7 @@
 
 **Tests.** `TestAReadOnANodeFollowsAnEarlierSubscription` and `TestAReadOnALoneNodeFollowsASubscriptionThatIsUnreadInItsSocket`. The run on a real process now misses none of 1,081.
 
-**Cost.** Direct reads of a lone node wait for its slowest worker. These are thousands of `GET`s a second from `valkey-benchmark`, with two workers on three cores of a busy machine: the median and range of three runs each, in turn.
+**Cost.** Direct reads of a lone node wait for its slowest worker, now [only once something may publish](../one-machine.md#the-poll). These are thousands of `GET`s a second from `valkey-benchmark`, with two workers on three cores of a busy machine: the median and range of three runs each, in turn.
 
 | Connections | v0.4.0 | After |
 |---|---|---|
