@@ -6,10 +6,12 @@ After [the short way](short-way.md), four targets over e4f9a9eb were missed. We 
 
 | Over e4f9a9eb | Before | Now | Target |
 |---|--:|--:|--:|
-| The nodes' instructions for an on-sale operation | 0.55 | 0.55 | 0.42 |
-| The nodes' processor time, saturated | Not measured again | | 0.45 |
+| The nodes' instructions for an on-sale operation | 0.553 | 0.545 | 0.42 |
+| The nodes' processor time | | 0.77 | 0.45 |
 | Direct pipelines: processor time; rate | 0.79; 1.31, in an earlier sitting | 0.82; 1.17 | 0.65; 1.5 |
 | One node on eight cores: rate | 1.21 | **1.6** | 2 |
+
+The processor time is the median of 0.76, 0.77 and 0.89, with both releases at once on four crowded cores, each behind its own gateway. The target is for saturated nodes under the prototype's own load, which was not run again.
 
 Rates are from a quiet EPYC with a real disk, with the builds in turn and every answer checked. The direct row's fall is between sittings: the build before these changes, but for the parser, served the same as the one after (below).
 
