@@ -1,8 +1,9 @@
 package across
 
-// A glimpse is the short way for a small MGET, EXISTS or TOUCH. It has the two steps of any read (reads.go), but sends one
-// message to each node, where those send one to each partition. And it waits for no key. If it meets a loan, a key that is
-// due, a large value or a new map, it has changed nothing, and the read goes the general way.
+// A glimpse is the short way for a small MGET, EXISTS or TOUCH, and for a MULTI or bundle of those and of the commonest
+// reads. It has the two steps of any read (reads.go), but sends one message to each node, where those send one to each
+// partition. And it waits for no key. If it meets a loan, a key that is due, a large value or a new map, it has changed
+// nothing, and the read goes the general way.
 //
 //  1. Each other node reads its keys and watches them. Then the home's node does, last, so that its keys have no time to change.
 //  2. Each node says whether they are all unchanged, once their values are saved and known not to be stale.
@@ -20,7 +21,6 @@ import (
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
-	"example.com/baton/internal/replica/admit"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/store"
 )
@@ -32,50 +32,119 @@ const (
 	maxGlimpses, manyChanged = 4, 4
 )
 
+var execSpec, _ = command.Lookup([][]byte{[]byte("exec")})
+
 // glimpser takes a transaction's glimpses.
 type glimpser struct {
 	*transaction
 	by     *partmap.Map
-	pieces command.Pieces // one for each node
+	parts  []part
+	pieces []pieces // of each step
 	taken  int
+}
+
+// part is what one node reads. Its share's partition is one by which the node is found.
+type part struct {
+	share
+	node partmap.NodeID
+}
+
+// pieces is a step, divided among some sites.
+type pieces struct {
+	command.Pieces
+	parts []int // that have them, if the sites are nodes
+}
+
+func piecesOf[Site comparable](st exec.Step, siteOf func(key []byte) Site) pieces {
+	if st.Spec.Stride() == 0 {
+		return pieces{Pieces: command.Pieces{Commands: [][][]byte{st.Args}}}
+	}
+	return pieces{Pieces: command.Split(st.Spec, st.Args, siteOf)}
+}
+
+func (p *pieces) join(w *resp.Writer, replies [][]byte) {
+	if len(replies) == 1 {
+		w.Raw(replies[0])
+	} else {
+		p.Join(w, replies)
+	}
 }
 
 // glimpse is one try.
 type glimpse struct {
 	record.Attempt
-	views   []view // one for each piece
+	views   []view // one for each part
 	awaited int    // answers
 	changed int    // slots
 	failed  bool
 	ended   bool
 }
 
-// view is one node's part in a glimpse.
+// view is what one node has seen in a glimpse.
 type view struct {
-	share   // only its partition, by which the node is found
-	isHomes bool
-	watches bool // until it is sent a recheck
-	reply   []byte
+	partition record.PartitionID
+	watches   bool // until it is sent a recheck
+	replies   []byte
 }
 
 // mayGlimpse reports whether the transaction is such a read.
 func (t *transaction) mayGlimpse() bool {
 	j, m := &t.req.Job, t.Env.Map()
-	if t.Env.GeneralWay || !t.reads() || j.Failure != "" || j.Exec || len(j.Steps) != 1 || m.Level() < format.Level5 {
+	if t.Env.GeneralWay || !t.reads() || j.Failure != "" || m.Level() < format.Level5 {
 		return false
 	}
-	st, tooLong := j.Steps[0], func(key []byte) bool { return len(key) > store.MaxKeyBytes }
-	return isGlimpsed(st) && st.BadKeys == "" && !slices.ContainsFunc(st.Args, tooLong) && m.Entries[t.copy.ID()].Active.Node == t.Env.Self()
+	return areGlimpsed(j.Steps) && m.Entries[t.copy.ID()].Active.Node == t.Env.Self()
 }
 
-func isGlimpsed(st exec.Step) bool {
-	return !st.Spec.Write && st.Spec.Stride() == 1 && len(st.Args)-1 <= maxGlimpsed
+// areGlimpsed reports whether some steps are few enough, and show only values. A reply that depends on the time would
+// be of another moment than the others.
+func areGlimpsed(steps []exec.Step) bool {
+	keys := 0
+	for _, st := range steps {
+		if st.Spec.Write || st.BadKeys != "" || st.Spec.Stride() == 0 && !st.Spec.Glances() {
+			return false
+		}
+		own := glimpsedKeys(st)
+		if keys += len(own); keys > maxGlimpsed || slices.ContainsFunc(own, func(key []byte) bool { return len(key) > store.MaxKeyBytes }) {
+			return false
+		}
+	}
+	return keys > 0
+}
+
+func glimpsedKeys(st exec.Step) [][]byte {
+	if st.Spec.Glances() {
+		return st.Args[1:2]
+	}
+	return st.Args[1:]
 }
 
 func (t *transaction) startGlimpses() (done bool) {
-	g, st := &glimpser{transaction: t, by: t.Env.Map()}, t.req.Job.Steps[0]
-	g.pieces = command.Split(st.Spec, st.Args, func(key []byte) partmap.NodeID { return g.by.Entries[g.partitionOf(key)].Active.Node })
+	g := &glimpser{transaction: t, by: t.Env.Map(), pieces: make([]pieces, len(t.req.Job.Steps))}
+	for i, st := range t.req.Job.Steps {
+		p := &g.pieces[i]
+		*p = piecesOf(st, g.nodeOf)
+		for _, args := range p.Commands {
+			p.parts = append(p.parts, g.addPiece(exec.Step{Spec: st.Spec, Args: args}))
+		}
+	}
 	return g.begin()
+}
+
+// addPiece returns the part that it has gone to.
+func (g *glimpser) addPiece(st exec.Step) int {
+	node := g.nodeOf(st.Args[1])
+	i := slices.IndexFunc(g.parts, func(p part) bool { return p.node == node })
+	if i < 0 {
+		i, g.parts = len(g.parts), append(g.parts, part{share{partition: g.partitionOf(st.Args[1])}, node})
+	}
+	p := &g.parts[i]
+	p.keys, p.tried = append(p.keys, glimpsedKeys(st)...), append(p.tried, st)
+	return i
+}
+
+func (g *glimpser) nodeOf(key []byte) partmap.NodeID {
+	return g.by.Entries[g.partitionOf(key)].Active.Node
 }
 
 func (g *glimpser) partitionOf(key []byte) record.PartitionID {
@@ -83,13 +152,8 @@ func (g *glimpser) partitionOf(key []byte) record.PartitionID {
 }
 
 func (g *glimpser) begin() (done bool) {
-	a := &glimpse{Attempt: record.Attempt{Home: g.copy.ID(), ID: g.Host.Random()}, views: make([]view, len(g.pieces.Commands))}
+	a := &glimpse{Attempt: record.Attempt{Home: g.copy.ID(), ID: g.Host.Random()}, views: make([]view, len(g.parts))}
 	g.taken++
-	for i, args := range g.pieces.Commands {
-		v := &a.views[i]
-		v.partition = g.partitionOf(args[1])
-		v.isHomes = g.by.Entries[v.partition].Active.Node == g.Env.Self()
-	}
 	g.look(a, false)
 	return g.await(a, func() bool {
 		g.look(a, true)
@@ -102,16 +166,17 @@ func (g *glimpser) begin() (done bool) {
 
 // look asks the home's node, or all the others.
 func (g *glimpser) look(a *glimpse, atHome bool) {
-	for i, args := range g.pieces.Commands {
-		v, o, task := &a.views[i], g.office, g.Task
-		if v.isHomes != atHome {
+	for i := range g.parts {
+		at, v, o, task := &g.parts[i], &a.views[i], g.office, g.Task
+		if (at.node == g.Env.Self()) != atHome {
 			continue
 		}
-		p := petition{attempt: a.Attempt, proto: g.req.Proto, claim: claim{class: admit.Read, keys: args[1:], tried: []exec.Step{{Args: args[:2]}}}}
+		p := petition{attempt: a.Attempt, proto: g.req.Proto, claim: at.claim}
+		v.partition = at.partition
 		a.awaited++
-		g.callAsUser(&v.share, p.encode(sight), func(status once.Status, answer []byte) {
+		g.callAsUser(&at.share, p.encode(sight), func(status once.Status, answer []byte) {
 			if given := a.take(status, answer); given.ruling == lent {
-				v.reply, v.watches = bytes.Clone(given.text), true
+				v.replies, v.watches = bytes.Clone(given.text), true
 			}
 			if a.ended {
 				o.release(a)
@@ -180,7 +245,7 @@ func (g *glimpser) await(a *glimpse, next step) (done bool) {
 
 func (a *glimpse) chargedBytes() (bytes int) {
 	for i := range a.views {
-		bytes += len(a.views[i].reply)
+		bytes += len(a.views[i].replies)
 	}
 	if bytes <= exec.SmallBytes {
 		return 0
@@ -203,12 +268,21 @@ func (g *glimpser) conclude(a *glimpse) (done bool) {
 		g.holds = a.changed >= manyChanged
 		return g.giveUp()
 	}
-	replies := make([][]byte, len(a.views))
-	for i := range a.views {
-		replies[i] = a.views[i].reply
+	j, tally := &g.req.Job, g.Worker.Tally()
+	if j.Exec {
+		g.Out.Array(len(j.Steps))
+		tally.CalledShort(execSpec)
 	}
-	g.pieces.Join(&g.Out, replies)
-	g.Worker.Tally().CalledShort(g.req.Job.Steps[0].Spec)
+	var replies [][]byte
+	for i := range g.pieces {
+		replies = replies[:0]
+		for _, at := range g.pieces[i].parts {
+			reply, rest, _ := resp.CutReply(a.views[at].replies)
+			replies, a.views[at].replies = append(replies, reply), rest
+		}
+		g.pieces[i].join(&g.Out, replies)
+		tally.CalledShort(j.Steps[i].Spec)
+	}
 	g.office.Committed.Add(1)
 	return g.answer(once.Done, g.Out.Buf)
 }

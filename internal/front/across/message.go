@@ -30,7 +30,7 @@ const (
 	unstake                // | age |, answered with nothing
 	asUser                 // | user | its password's digest | the rights that it needs | a message with a petition |, answered as that is. Older nodes call it malformed.
 	lendShared             // | the memory that it wants | sharedBytes | contended | a petition |. It needs format level 5, as the rest do.
-	sight                  // a petition of a glimpse, for keys in any of the node's partitions. It has the command with only its first key. Answered as a look is.
+	sight                  // a petition of a glimpse, for keys in any of the node's partitions. Answered as a look is.
 	recheck                // | attempt | whether the home still wants an answer |, answered with a grant that has only a ruling, and as its bytes how many slots have changed
 )
 

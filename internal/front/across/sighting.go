@@ -1,9 +1,6 @@
 package across
 
 import (
-	"slices"
-
-	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
@@ -36,26 +33,20 @@ type sightedSlot struct {
 // start reads the keys. Their values need no gate, since the recheck's cover them.
 func (s *sighting) start(f *record.Fields) (done bool) {
 	var p petition
-	if !p.decode(sight, f) || len(p.tried) != 1 || len(p.keys) == 0 {
+	if !p.decode(sight, f) || !areGlimpsed(p.tried) {
 		return s.refuse(errMalformed)
 	}
-	st := exec.Step{Spec: p.tried[0].Spec, Args: slices.Concat(p.tried[0].Args[:1], p.keys)}
-	if s.name = (lookName{p.attempt, s.copy.ID()}); !isGlimpsed(st) || s.office.sightings[s.name] != nil {
+	if s.name = (lookName{p.attempt, s.copy.ID()}); s.office.sightings[s.name] != nil {
 		return s.refuse(errMalformed)
 	}
-	pieces := command.Split(st.Spec, st.Args, resp.Slot)
-	s.slots, s.watches, s.Out.Proto = make([]sightedSlot, len(pieces.Commands)), make([]partition.Watch, 0, len(p.keys)), p.proto
-	replies, j := make([][]byte, len(s.slots)), exec.Job{Steps: []exec.Step{st}, Access: s.Client.Access}
-	for i, args := range pieces.Commands {
-		start := len(s.Out.Buf)
-		if j.Steps[0].Args, j.Slot = args, resp.Slot(args[1]); !s.read(&s.slots[i], &j) {
+	s.slots, s.watches, s.Out.Proto = make([]sightedSlot, 0, len(p.keys)), make([]partition.Watch, 0, len(p.keys)), p.proto
+	w := resp.Writer{Proto: p.proto}
+	for _, st := range p.tried {
+		if !s.runStep(st, &w) {
 			s.unwatch()
 			return s.refuse(errNoGlimpse)
 		}
-		replies[i] = s.Out.Buf[start:]
 	}
-	w := resp.Writer{Buf: make([]byte, 0, len(s.Out.Buf)), Proto: p.proto}
-	pieces.Join(&w, replies)
 	s.DropWork()
 	s.clearOutput()
 	s.office.sightings[s.name] = s
@@ -64,10 +55,26 @@ func (s *sighting) start(f *record.Fields) (done bool) {
 	return true
 }
 
-// read runs the piece of one slot, and reports whether that met nothing unusual.
-func (s *sighting) read(at *sightedSlot, j *exec.Job) (ok bool) {
-	keys := j.Steps[0].Args[1:]
-	at.slot, at.keys = j.Slot, len(keys)
+// runStep writes a step's reply, and reports whether it has met nothing unusual.
+func (s *sighting) runStep(st exec.Step, w *resp.Writer) (ok bool) {
+	p := piecesOf(st, resp.Slot)
+	replies, j := make([][]byte, len(p.Commands)), exec.Job{Steps: []exec.Step{st}, Access: s.Client.Access}
+	for i, args := range p.Commands {
+		start := len(s.Out.Buf)
+		if j.Steps[0].Args, j.Slot = args, resp.Slot(args[1]); !s.read(&j) {
+			return false
+		}
+		replies[i] = s.Out.Buf[start:]
+	}
+	p.join(w, replies)
+	return true
+}
+
+// read is runStep for the piece of one slot, whose reply goes to Out.
+func (s *sighting) read(j *exec.Job) (ok bool) {
+	keys := glimpsedKeys(j.Steps[0])
+	s.slots = append(s.slots, sightedSlot{slot: j.Slot, keys: len(keys)})
+	at := &s.slots[len(s.slots)-1]
 	if at.copy, _ = s.Locate(s.Env.Keeper(), s.office.partitionOf(j.Slot)); at.copy == nil {
 		return false
 	}

@@ -57,17 +57,39 @@ func TestAGlimpseGivesTheRepliesOfTheGeneralWay(t *testing.T) {
 			}
 			c.send(fmt.Sprintf(writes[random.IntN(len(writes))], key(), i)).next()
 			w.pass(2 * ms)
-			read := []string{"MGET", "MGET", "EXISTS", "TOUCH"}[random.IntN(4)] + " a b"
-			for range random.IntN(30) {
-				read += key()
+			var commands []string
+			for range 1 + i%3*random.IntN(4) {
+				read := []string{"MGET a b", "MGET a b", "EXISTS a b", "TOUCH a b", "GET%s", "HGETALL%s", "HGET%s f"}[random.IntN(4+3*min(len(commands), 1))]
+				if strings.Contains(read, "%") {
+					read = fmt.Sprintf(read, key())
+				} else {
+					for range random.IntN(12) {
+						read += key()
+					}
+				}
+				commands = append(commands, read)
 			}
-			short += w.glimpses(func() { transcripts[way] = append(transcripts[way], read+" → "+c.send(read).next().String()) })
+			if len(commands) > 1 {
+				commands = inMulti(commands...)
+			}
+			short += min(1, w.glimpses(func() { transcripts[way] = append(transcripts[way], fmt.Sprint(commands, " → ", c.finalReply(commands...))) }))
 		}
 		if general && short > 0 || !general && (short < reads/2 || short == reads) {
 			t.Errorf("%d of %d reads were glimpses, with GeneralWay %v", short, reads, general)
 		}
 	}
 	wantSameTranscripts(t, transcripts[0], transcripts[1])
+}
+
+func TestABundleOfReadsIsOneGlimpse(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	c := w.dial().says("MSET a 1 b 2 c 3", "+OK")
+	w.pass(10 * ms)
+	w.ShortIO = 0
+	short := w.glimpses(func() { c.send("MGET a b", "EXISTS c a d", "MGET c b").expect(`*[$"1" $"2"]`, ":2", `*[$"3" $"2"]`) })
+	if short != 4 {
+		t.Errorf("%d calls took the short way, want these and their EXEC", short)
+	}
 }
 
 func TestAGlimpseSeesNoWriteWithoutAnEarlierOne(t *testing.T) {
