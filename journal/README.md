@@ -24,6 +24,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [one-machine](one-machine.md): What stops one node from scaling to many cores; searches of long lists
 - [beats](beats.md): Gathering a crowd's requests, to save wake-ups, packets and syncs
 - [wide](wide.md): Commands other than `GET` and `SET`, profiled beside Valkey
+- [slow-commands](slow-commands.md): Ninety commands beside Valkey, directly and through a gateway, and which gaps remain
 - [partition-owner](partition-owner.md): A lock on each partition, or one worker that owns it
 - [replies-and-leases](replies-and-leases.md): When a reply may be given, and how a write's fate is found after a role change
 - [leases](leases.md): Short leases, renewed on the replication links instead of by heartbeats
@@ -56,6 +57,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [gateway](gateway.md): What applications need from a gateway, and how it keeps their order through resends
 - [gateway-handover](gateway-handover.md): Replacing or restarting a gateway under its clients
 - [transactions](transactions.md): Loans and debts, by which nodes keep a transaction across partitions whole without locking its hot key
+- [glimpses](glimpses.md): Reading keys across slots with two messages to each node, not to each partition
 - [bare-commands](bare-commands.md): How `MSET`, `DEL` and `MGET` across slots became atomic in pipelines too, and what that costs
 - [shared-loans](shared-loans.md): How one home's transactions share a hot key that is lent, and so their syncs
 - [rivals-and-faults](rivals-and-faults.md): Why contended transactions were refused around faults, and the one refusal that the checker excuses

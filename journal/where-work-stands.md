@@ -19,7 +19,7 @@ Delete each line when it is done.
 ## Checks that are owed
 
 - 10,000 new seeds on one commit; a [check of all promises](promises-under-faults.md) at the on-sale's rate, with the standby too, after any change that follows 3c4037ca. Long pipelines of contended transactions once passed 40 s on starved cores.
-- A new tester for the pulse, the piles, the direct clients' short way, the script cache, and the removal of level 3. TLS on the gateway's short way has no test.
+- A new tester for the pulse, the piles, the direct clients' short way, [glimpses](glimpses.md), `LISTEN.AGAIN`, the script cache, and the removal of level 3.
 - Neither tester nor second reader: [tails](bugs/last-writes-dropped-after-a-restart.md); the third of a timeout behind a slow command; waiters in convoys; the beat of 0.8 ms; credit's divided windows and its rule for stalled disks; the controller that stays among crowded peers; giving up roles for a spent quota; the scan's wait for all shared loans; the standby's clock and mail at a promotion. Fills in turn, the lone node's witness and the table of ids have only been read, and the tests of fills were not seen to fail.
 - [A load for caches and pops](patches/caches-and-pops-load.patch) found two stale caches. Run it again with the check of promises.
 - [Wider than their causes](bugs/tests-that-were-eased.md#a-third-reading): `check/turns.go`, `check/outages.go`, and the excuses for a recovery and a slow disk. No seed runs a gateway's general way without beats.
@@ -31,9 +31,9 @@ Delete each line when it is done.
 
 - Instructions have fallen to 0.55 on nodes and about 0.6 in the gateway, but time much less. [One core of six stays idle](waking-clients.md), which needs a run on a kernel that does not pack threads, and with single commands the kernel has 65% of the gateway's time. [The short way](short-way.md), [the gateway's](gateway-short-way.md), [piles](piles.md), [beats](beats.md) and [early reads](early-reads.md) have the profiles.
 - [One node on eight cores](one-machine.md) serves 1.6 times what v0.4.1 did, against an aim of 2, and 1.2 times once anything has published. It waits for its disk. That rule has had no tester. [Direct pipelines and the nodes' instructions](stalls.md) miss their aims too.
-- Not begun: bytes on disk; one link for a gateway; slow commands (`BITOP`, `PSUBSCRIBE`, `MGET` across slots); TLS handshakes.
+- Not begun: bytes on disk; one link for a gateway.
 - Stalls of 0.2 to 0.5 s when load begins are not traced.
-- [Atomic bare commands](bare-commands.md) made `MSET` of random keys 2 to 10 times slower, and of contended keys about 15 times.
+- [Atomic bare commands](bare-commands.md) made `MSET` of random keys 2 to 10 times slower, and of contended keys about 15 times. [That and other gaps](slow-commands.md#what-was-left-and-why) remain, such as a first `PSUBSCRIBE` and TLS handshakes.
 
 ## Surges and large clusters
 
