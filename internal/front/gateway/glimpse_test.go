@@ -72,7 +72,9 @@ func TestAGlimpseGivesTheRepliesOfTheGeneralWay(t *testing.T) {
 			if len(commands) > 1 {
 				commands = inMulti(commands...)
 			}
-			short += min(1, w.glimpses(func() { transcripts[way] = append(transcripts[way], fmt.Sprint(commands, " → ", c.finalReply(commands...))) }))
+			short += min(1, w.glimpses(func() {
+				transcripts[way] = append(transcripts[way], fmt.Sprint(commands, " → ", c.finalReply(commands...)))
+			}))
 		}
 		if general && short > 0 || !general && (short < reads/2 || short == reads) {
 			t.Errorf("%d of %d reads were glimpses, with GeneralWay %v", short, reads, general)
