@@ -28,6 +28,7 @@ var (
 	rounds    = flags.Int("rounds", 3, "runs of each version, in turn")
 	threads   = flags.Int("threads", 4, "that send a crowd's load")
 	pipelines = flags.Int("pipelines", 1000, "connections in a surge")
+	after     = flags.Duration("after", 10*time.Second, "for which a surge's recovery is watched")
 	multiple  = flags.Float64("multiple", 4, "of the capacity, that a surge offers")
 )
 
@@ -177,7 +178,8 @@ type surge struct {
 }
 
 func (s surge) measure(ctx context.Context, cluster rig.Cluster, gateways []string) ([]figure, error) {
-	const begins, ends, lasts = 2 * warmup, 2*warmup + measured, 15 * time.Second
+	const begins, ends = 2 * warmup, 2*warmup + measured
+	lasts := ends + max(after.Truncate(step), time.Second)
 	c := crowd{addrs: gateways, conns: *pipelines, threads: *threads, batch: 16, mix: browsing}
 	most, err := capacity(ctx, c)
 	if err != nil {
