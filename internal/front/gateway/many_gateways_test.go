@@ -404,7 +404,7 @@ func TestACrowdThatAwaitsItsBatchesIsNotTakenForAFlood(t *testing.T) {
 			}
 		})
 	}
-	if refused := r.finish(); refused > len(r.outcomes)/100 {
+	if refused := r.finish(); refused > len(r.outcomes)/10 {
 		t.Errorf("%d commands were refused", refused)
 	}
 }

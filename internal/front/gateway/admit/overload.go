@@ -25,10 +25,11 @@ const (
 	Crowd, leastCrowd = 32, 8
 	// leastBacklogBytes is more than a few commands that were sent together.
 	leastBacklogBytes = 2 << 10
-	// A backlog under mostBatchBytes, to which nothing is added, is a batch whose client awaits its replies.
-	mostBatchBytes = 64 << 10
-	// leastSurgeBytes is the backlog from which a client counts towards ending a fault's excuse.
-	leastSurgeBytes = 8 << 10
+	// A backlog to which nothing is added is a batch, whose client awaits its replies. One of mostBatchBytes counts as a
+	// flood. So does one of longBatchBytes that has waited too long to be finished in time, or that is for many nodes.
+	longBatchBytes, mostBatchBytes = 8 << 10, 64 << 10
+	// fewNodes is the most for which batches are left to wait.
+	fewNodes = 8
 	// refillTime is how soon the rest of a backlog arrives, once the socket has room for it.
 	refillTime = 20 * time.Millisecond
 	// A backlog gets so many times as long to clear as the fault that left it lasted, up to two timeouts.
@@ -96,9 +97,10 @@ func (t *Turns) Floods(c *Waiter) bool { return t.Now < c.floodsUntil && t.Refus
 
 // Input is what a client has sent.
 type Input struct {
-	Backlog  int   // the bytes that have been read behind its next command
-	Received int64 // all that have been read
-	Unread   bool  // its socket has more
+	Backlog  int           // the bytes that have been read behind its next command
+	Received int64         // all that have been read
+	Unread   bool          // its socket has more
+	Waited   time.Duration // since it was last empty
 }
 
 // FallsBehind is called when a client's next command would have to wait, and reports whether to refuse it instead.
@@ -127,7 +129,8 @@ func (t *Turns) judge(c *Waiter, in Input) (refuses bool) {
 	}
 	b := &c.Arrears
 	sentOn := in.Received != b.received || in.Unread || in.Backlog >= mostBatchBytes
-	if sentOn && in.Backlog >= max(b.paceIn(t.Patience(), t.Now), leastBacklogBytes) {
+	holdsUp := in.Backlog >= longBatchBytes && (in.Waited >= t.AnswerTime() || t.hasManyNodes())
+	if (sentOn || holdsUp) && in.Backlog >= max(b.paceIn(t.Patience(), t.Now), leastBacklogBytes) {
 		c.floodsUntil = t.Now.Add(3 * t.Config.RefuseAfter)
 	} else if !t.Floods(c) {
 		return false
@@ -135,6 +138,10 @@ func (t *Turns) judge(c *Waiter, in Input) (refuses bool) {
 	t.Overload.refusesUntil = t.Now.Add(t.Config.RefuseAfter)
 	return true
 }
+
+// hasManyNodes reports that one of them is always behind the rest. Batches that waited for it would leave the others
+// idle (journal/bugs/a-batch-was-taken-for-a-flood.md).
+func (t *Turns) hasManyNodes() bool { return int(t.LinksUp.Load()) > t.Config.Workers*fewNodes }
 
 // paceIn returns the bytes of the client's that start in some time.
 func (b *arrears) paceIn(span time.Duration, now host.Instant) int {
@@ -145,7 +152,7 @@ func (b *arrears) paceIn(span time.Duration, now host.Instant) int {
 func (t *Turns) reviewExcuse(c *Waiter, in Input) {
 	o, period := &t.Overload, 2*t.Config.RefuseAfter
 	backlog, pace := o.backlog.Add(in.Backlog, t.Now, period), o.pace.Add(c.Arrears.paceIn(t.Config.Timeout, t.Now), t.Now, period)
-	if backlog < pace || in.Backlog < leastSurgeBytes {
+	if backlog < pace || in.Backlog < longBatchBytes {
 		return
 	}
 	t.countAsBehind(c)

@@ -10,6 +10,7 @@ import (
 func (c *client) fallsBehind(next *step) bool {
 	buffered := c.Socket.Buffered()
 	in := admit.Input{Backlog: buffered - len(next.text), Received: c.Socket.Offset() + int64(buffered), Unread: c.Socket.Unread()}
+	in.Waited = c.worker.Now.Sub(c.backlogSince)
 	return c.worker.turns.FallsBehind(&c.waiting, in)
 }
 
