@@ -23,3 +23,19 @@ func TestTheAnswersAfterAStallDoNotGrowAWindowWhicheverComesFirst(t *testing.T) 
 		}
 	}
 }
+
+func TestACrossingThatHasStoodInLineThroughAPauseNeedsNoTimeForAnother(t *testing.T) {
+	const pause = 1300 * time.Millisecond
+	config := base.Config{Workers: 1, Timeout: base.DefaultTimeout, RefuseAfter: 300 * time.Millisecond}
+	turns := &Turns{Thread: &base.Thread{Process: &base.Process{Config: config}, Now: host.Instant(time.Hour)}, Waiting: 2 * Crowd}
+	credit, win := &Credit{limitedAt: turns.Now}, &Window{OfHome: true, pace: pace{answerTime: pause}}
+	turns.Excuse(pause, turns.Now.Add(-pause))
+	turns.Now = turns.Now.Add(30 * time.Millisecond)
+	if needed := turns.TimeNeeded(credit, win, 0); needed >= config.Timeout-pause {
+		t.Errorf("just after the pause it needs %v", needed)
+	}
+	turns.Now = turns.Now.Add(pause)
+	if needed := turns.TimeNeeded(credit, win, 0); needed < config.Timeout-pause {
+		t.Errorf("when answers have stayed slow it needs only %v", needed)
+	}
+}
