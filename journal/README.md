@@ -22,6 +22,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [waking-clients](waking-clients.md): Why a core idles flat out, and writing replies so that fewer wake their readers
 - [cost-of-links](cost-of-links.md): Request ids and spare sheaves on a node with many gateways, and the profile that remains
 - [one-machine](one-machine.md): What stops one node from scaling to many cores; searches of long lists
+- [sparse-links](sparse-links.md): Packets among many gateways and many nodes, and their floor
 - [beats](beats.md): Gathering a crowd's requests, to save wake-ups, packets and syncs
 - [wide](wide.md): Commands other than `GET` and `SET`, profiled beside Valkey
 - [slow-commands](slow-commands.md): Ninety commands beside Valkey, directly and through a gateway, and which gaps remain

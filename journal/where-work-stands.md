@@ -20,7 +20,7 @@ Delete each line when it is done.
 
 - 10,000 new seeds on one commit; a [check of all promises](promises-under-faults.md) at the on-sale's rate, with the standby too, after any change that follows 3c4037ca. Long pipelines of contended transactions once passed 40 s on starved cores.
 - A new tester for the pulse, the piles, the direct clients' short way, [glimpses](glimpses.md), `LISTEN.AGAIN`, the script cache, and the removal of level 3.
-- Neither tester nor second reader: [tails](bugs/last-writes-dropped-after-a-restart.md); the third of a timeout behind a slow command; waiters in convoys; the beat of 0.8 ms; credit's divided windows and its rule for stalled disks; the controller that stays among crowded peers; giving up roles for a spent quota; the scan's wait for all shared loans; the standby's clock and mail at a promotion. Fills in turn, the lone node's witness and the table of ids have only been read, and the tests of fills were not seen to fail.
+- Neither tester nor second reader: [tails](bugs/last-writes-dropped-after-a-restart.md); the third of a timeout behind a slow command; waiters in convoys; the beats of 0.8 and 1.2 ms, offers of beats, and links that skip them; credit's divided windows and its rule for stalled disks; the controller that stays among crowded peers; giving up roles for a spent quota; the scan's wait for all shared loans; the standby's clock and mail at a promotion. Fills in turn, the lone node's witness and the table of ids have only been read, and the tests of fills were not seen to fail.
 - [A load for caches and pops](patches/caches-and-pops-load.patch) found two stale caches. Run it again with the check of promises.
 - [Wider than their causes](bugs/tests-that-were-eased.md#a-third-reading): `check/turns.go`, `check/outages.go`, and the excuses for a recovery and a slow disk. No seed runs a gateway's general way without beats.
 - `e2e/testdata/format-5.zip` predates shared loans, floors and the standby. Write it again. `packaging/baton.pgo` predates the short ways, but [a new one gained nothing](cost-of-links.md#what-did-not-pay).
@@ -42,7 +42,7 @@ Delete each line when it is done.
 - [A bare write in doubt](many-links.md#a-bare-write-in-doubt) holds up its connection's healthy partitions.
 - With [the pulse](pulse.md), live nodes are [still failed over](fleet.md#4-the-controller) now and then on separate machines. That a node gives up its roles for a spent quota has been tested only in the simulator. One with 3% of a core left 23 writes in doubt.
 - Not begun: voters with no copies, the drills at sixty nodes, and the runs on [sixty machines](fleet.md#5-the-sixty-not-run) and a thousand nodes.
-- A gateway under 0.6 of a core has no beat, so in a large cluster [packets are the limit](fleet.md#2-sixty-links). Credit behind a narrow network needs [another run](fleet.md#1-the-pulse).
+- In a large cluster [packets are still the limit](sparse-links.md#what-stands-in-the-way), most of them on the gateways' links. Credit behind a narrow network needs [another run](fleet.md#1-the-pulse).
 - [Healing](fills-in-turn.md) met 2.5 times the disk's limit in two runs of three, at 2 GB a node. Adding a node takes 3.5 to 6.6 times, often with a write p99 of about 100 ms, which is not traced. On five separate machines neither got quicker. Drains have not been timed.
 
 ## Ground

@@ -302,7 +302,7 @@ func table() []group {
 		}},
 		{"once", "Tagged requests", []*Spec{
 			session("ONCE.ACROSS tag partition protocol id number floor past [count argument ...]", -8, "Is ONCE.MAIL for keys in any slots.").outsideMulti(),
-			session("ONCE.BEAT microseconds", 2, "Says for how long a gateway gathers requests, so that the node may do likewise. It has no tag.").outsideMulti(),
+			session("ONCE.BEAT microseconds [IFBUSY]", -2, "Says for how long the node may gather a gateway's requests. It has no tag.").outsideMulti(),
 			session("ONCE.LOAD behind rate shed", 4, "Takes a link's load, and returns that of all the node's links. It has no tag.").outsideMulti(),
 			session("ONCE.LOAN tag partition part [part ...]", -4, "Carries a message about such a transaction. Only nodes may send it.").outsideMulti(),
 			session("ONCE.MAIL tag partition protocol id number floor [count argument ...]", -7, "Is ONCE.WRITE, but the partition publishes its messages.").outsideMulti(),

@@ -3,9 +3,13 @@ package gateway_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/platform/invariant"
 	"example.com/baton/internal/testing/simhost"
 )
 
@@ -31,7 +35,15 @@ func (w *world) napsFor(callers, connections int) (front, node, writes int) {
 	return front + w.front.Naps, node + w.machines[0].Naps, writes
 }
 
+// needChecks skips a test whose gateway must be busy. Simulated time passes by calls, and test builds make more.
+func needChecks(t *testing.T) {
+	if !invariant.Checked {
+		t.Skip("needs -tags invariants, or -race")
+	}
+}
+
 func TestOnlyACrowdGetsABeat(t *testing.T) {
+	needChecks(t)
 	atEachLevel(t, gateway.Config{}, func(w *world) {
 		front, node, writes := w.napsFor(400, 400)
 		w.t.Logf("a crowd's %d writes took %d naps of the gateway's, and %d of a node's", writes, front, node)
@@ -48,6 +60,7 @@ func TestOnlyACrowdGetsABeat(t *testing.T) {
 }
 
 func TestACrowdsRepliesLeaveInRunsForEachOfItsThreads(t *testing.T) {
+	needChecks(t)
 	w := newWorld(t, gateway.Config{})
 	threads := []*simhost.Process{w.clients, w.NewMachine("others").Boot()}
 	var conns []*conn
@@ -118,4 +131,59 @@ func TestInACrowdAReadAheadOfAWriteIsAnsweredOnAFullDisk(t *testing.T) {
 	w.restartGateway(w.config.Nodes...) // so that it does not know of that
 	w.keepBeat(w.keyApartFrom("{k}"))
 	w.dialForSmallReplies().send("GET {k}kept", "DEL {k}kept").expect(`$"v"`, "-UN…")
+}
+
+// napsOfACrowd has 400 callers write to one node for a while, each with a pause after its answer. It returns the naps that
+// the gateway and that node took once any beat had begun.
+func (w *world) napsOfACrowd(pause time.Duration) (front, node int) {
+	const callers, warming, span = 400, 150 * ms, 100 * ms
+	active := w.active("k")
+	var conns []*conn
+	for range callers {
+		conns = append(conns, w.dial())
+	}
+	until, left := w.Now()+warming+span, callers
+	for i, c := range conns {
+		w.clients.Go(func() {
+			for w.clients.Sleep(pause * time.Duration(i) / callers); w.Now() < until; w.clients.Sleep(pause) {
+				c.says(fmt.Sprint("SET {k}", i, " v"), "+OK")
+			}
+			left--
+		})
+	}
+	w.pass(warming)
+	front, node = w.front.Naps, active.Naps
+	w.await(func() bool { return left == 0 })
+	return w.front.Naps - front, active.Naps - node
+}
+
+func TestALightGatewayKeepsNoBeatAndOnlyBusyNodesTakeItsOffer(t *testing.T) {
+	needChecks(t)
+	w := newWorld(t, gateway.Config{})
+	for _, pause := range []time.Duration{10 * ms, 30 * ms} { // the node would gather about 14 and 5 requests in a beat
+		if front, node := w.napsOfACrowd(pause); front > 0 || node > 0 != (pause == 10*ms) {
+			t.Errorf("with pauses of %v the gateway took %d naps, and a node %d", pause, front, node)
+		}
+	}
+}
+
+func TestTheReplyToABeatLeavesWithTheLinksNextAnswer(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	active := w.active("a")
+	link, read := w.dialFrom(w.clients, active.Name()+":7000"), fmt.Sprint("ONCE.READ 1 ", resp.Slot([]byte("a"))*partitions/partmap.Slots, " 2 2 EXISTS a")
+	const answer = `*[:1 +done $":0\r\n"]`
+	link.says("ONCE.BEAT 0 SOON", "-ERR…", "ONCE.BEAT 0 IFBUSY 1", "-ERR…").says(read, answer)
+	for _, m := range w.machines {
+		if m != active {
+			w.Slow(m, active, 4*ms, 0) // the answers to roll calls
+		}
+	}
+	began := w.Now()
+	if link.says("ONCE.BEAT 0 ifbusy", "+OK"); w.Now()-began > 2*ms {
+		t.Errorf("an idle link had its reply after %v", w.Now()-began)
+	}
+	if link.send(read, "ONCE.BEAT 0").expect("+OK"); w.Now()-began < 4*ms || w.Now()-began > 8*ms {
+		t.Errorf("a link that waits 4 ms for an answer had its reply after %v", w.Now()-began)
+	}
+	link.expect(answer)
 }

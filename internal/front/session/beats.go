@@ -1,8 +1,10 @@
 package session
 
 import (
+	"bytes"
 	"time"
 
+	"example.com/baton/internal/front/conn"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
@@ -13,7 +15,8 @@ import (
 // gateways say what beat they keep (gateway/base/pace.go). The node keeps their mean, if they bring most of its input.
 
 // leastGathered is how many requests a beat must gather to be worth its delay. Each stands for its replicas' packets too.
-const leastGathered = 1
+// A gateway that keeps none itself only offers one, and its requests count for less: only a busy node should delay them.
+const leastGathered, leastOffered = 1, 8
 
 // beats adds up what links have said since a time. Any thread may use it.
 type beats struct {
@@ -25,25 +28,37 @@ type beats struct {
 }
 
 // toldBeats weighs each link's beat by its input.
-type toldBeats struct{ bytes, byteMicros int64 }
+type toldBeats struct{ bytes, byteMicros, offeredBytes int64 }
 
 func (s *session) onceBeat(args [][]byte) bool {
 	micros, ok := resp.ParseInt(args[1])
-	if !ok || micros < 0 {
+	offered := len(args) == 3 && bytes.EqualFold(args[2], []byte("IFBUSY"))
+	if !ok || micros < 0 || len(args) > 2 && !offered {
 		s.Out.Error("ERR that is no length of a beat")
 		return true
 	}
-	bytes := s.Socket.Offset() - s.toldBeatAt
-	s.toldBeatAt += bytes
-	s.srv.hearBeat(min(micros, loop.LongestBeat.Microseconds()), bytes, s.Request.Now)
+	told := toldBeats{bytes: s.Socket.Offset() - s.toldBeatAt}
+	s.toldBeatAt += told.bytes
+	if told.byteMicros = told.bytes * min(micros, loop.LongestBeat.Microseconds()); offered {
+		told.offeredBytes = told.bytes
+	}
+	s.srv.hearBeat(told, s.Request.Now)
 	s.Out.Simple("OK")
+	s.beatUnanswered = true
 	return true
 }
 
-func (srv *Server) hearBeat(micros, bytes int64, now host.Instant) {
+// corksBeatsReply reports that the reply to ONCE.BEAT is all the output, and should wait for the link's next answer. Nobody
+// needs it, and on a link with few requests it would be a packet in fifteen.
+func (s *session) corksBeatsReply(now host.Instant) bool {
+	s.beatUnanswered = s.beatUnanswered && s.Unsent() == len("+OK\r\n") && !s.link.Idle() && now < s.unsentSince.Add(conn.CorkTime)
+	return s.beatUnanswered
+}
+
+func (srv *Server) hearBeat(told toldBeats, now host.Instant) {
 	b := &srv.beats
 	b.mu.Lock()
-	b.told.bytes, b.told.byteMicros = b.told.bytes+bytes, b.told.byteMicros+bytes*micros
+	b.told = toldBeats{b.told.bytes + told.bytes, b.told.byteMicros + told.byteMicros, b.told.offeredBytes + told.offeredBytes}
 	took := now.Sub(b.since)
 	if took < loop.BeatWindow*7/8 {
 		b.mu.Unlock()
@@ -62,7 +77,11 @@ func (t toldBeats) beat(bytes, calls int64, took time.Duration) time.Duration {
 		return 0
 	}
 	length := time.Duration(t.byteMicros/t.bytes) * time.Microsecond
-	if length*time.Duration(calls) < leastGathered*took {
+	least := time.Duration(leastGathered)
+	if t.offeredBytes > t.bytes/2 {
+		least = leastOffered
+	}
+	if length*time.Duration(calls) < least*took {
 		return 0
 	}
 	return length

@@ -34,6 +34,8 @@ type sending struct {
 	// outcome of one is unknown. The count starts afresh with the first write after a WAIT.
 	fewestCopies int
 	waited       bool
+
+	beatUnanswered bool // see corksBeatsReply
 }
 
 // corked reports whether the replies that are ready should wait for the held ones of the same pipeline, so that all go
@@ -94,7 +96,7 @@ func (s *session) flush(now host.Instant) error {
 		s.WroteAt = now
 		return nil
 	}
-	if s.corked(now) {
+	if s.corksBeatsReply(now) || s.corked(now) {
 		s.WroteAt = now
 		s.Task.RunBy(s.unsentSince.Add(conn.CorkTime))
 		return nil

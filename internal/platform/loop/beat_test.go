@@ -13,6 +13,8 @@ import (
 
 const ms = time.Millisecond
 
+const testBeat = 800 * time.Microsecond
+
 // beating is a crew whose beat is renewed until it is set to 0.
 type beating struct {
 	*simhost.World
@@ -22,7 +24,7 @@ type beating struct {
 }
 
 func newBeating(t *testing.T, seed uint64, loops int) *beating {
-	b := &beating{World: simhost.NewWorld(seed), length: LongestBeat}
+	b := &beating{World: simhost.NewWorld(seed), length: testBeat}
 	t.Cleanup(b.Close)
 	b.Preempt, b.Jitter, b.machine = 0, 0, b.NewMachine("m")
 	b.Crew = NewCrew(b.machine.Boot())
@@ -64,7 +66,7 @@ func (b *beating) tick(work *time.Duration) (runs []int) {
 		var task *Task
 		task = l.NewTask(func() {
 			runs[i]++
-			task.RunBy(b.host.Now().Add(LongestBeat / 2))
+			task.RunBy(b.host.Now().Add(testBeat / 2))
 			b.host.Sleep(*work)
 		})
 		task.Post()
@@ -79,7 +81,7 @@ func TestABeatGathersInputUntilItIsNotRenewed(t *testing.T) {
 		reads = 0
 		for range 1000 {
 			must(c.Write([]byte("x")))
-			b.pass(LongestBeat / 10)
+			b.pass(testBeat / 10)
 		}
 		return reads
 	}
@@ -132,7 +134,7 @@ func TestLightWorkSharesAThreadAndASurgeGetsAllAtOnce(t *testing.T) {
 	runs := b.tick(&work)
 	b.pass(time.Second)
 	naps, before := b.machine.Naps, runs[7]
-	if b.pass(100 * LongestBeat); b.machine.Naps-naps > 110 || runs[7]-before < 90 {
+	if b.pass(100 * testBeat); b.machine.Naps-naps > 110 || runs[7]-before < 90 {
 		t.Errorf("in 100 beats, 8 loops took %d naps, and one had %d rounds", b.machine.Naps-naps, runs[7]-before)
 	}
 	work = ms

@@ -31,6 +31,12 @@ func (r *Ready[T]) add(c *Copy, item T, listed *bool) {
 	}
 }
 
+func (r *Ready[T]) any() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.items) > 0
+}
+
 // Take empties the list onto the end of items.
 func (r *Ready[T]) Take(items []T) []T {
 	r.mu.Lock()

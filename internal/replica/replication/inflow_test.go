@@ -20,7 +20,7 @@ type crowd struct {
 }
 
 func newCrowd(t *testing.T, partitions int) *crowd {
-	c := &crowd{pair: &pair{TB: t, world: simhost.NewWorld(1)}}
+	c := &crowd{pair: &pair{TB: t, world: simhost.NewWorld(1), valueBytes: 2000}}
 	t.Cleanup(c.world.Close)
 	c.m = (&partmap.Map{Settings: partmap.Settings{Partitions: partitions, Copies: 2, MinCopies: 1}}).Blank()
 	c.m.BeginAt(format.Latest)

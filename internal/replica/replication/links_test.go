@@ -40,10 +40,11 @@ func (nobody) Post() {}
 // pair is two nodes with real links and keepers, one partition, and a test for a controller.
 type pair struct {
 	testing.TB
-	world   *simhost.World
-	m       *partmap.Map
-	a, b    *node
-	written int
+	world      *simhost.World
+	m          *partmap.Map
+	a, b       *node
+	written    int
+	valueBytes int
 }
 
 type node struct {
@@ -52,12 +53,13 @@ type node struct {
 	self   partmap.Member
 	budget int64 // for history
 	duties partition.Duties
+	crew   *loop.Crew
 	logged bytes.Buffer
 }
 
 // newPair returns a pair in which a is the only member.
 func newPair(t testing.TB, seed uint64, historyBudget int64) *pair {
-	p := &pair{TB: t, world: simhost.NewWorld(seed)}
+	p := &pair{TB: t, world: simhost.NewWorld(seed), valueBytes: 2000}
 	t.Cleanup(p.world.Close)
 	p.m = (&partmap.Map{Settings: partmap.Settings{Partitions: 1, Copies: 2, MinCopies: 1}}).Blank()
 	p.m.BeginAt(format.Latest)
@@ -91,7 +93,8 @@ func (p *pair) boot(n *node) {
 	p.Cleanup(env.Arena.Close)
 	must(0, blockfile.RemoveTemporaries(h.Disk()))
 	k := must(keeper.Open(keeper.Config{Host: h, Env: env, Scheduler: scheduler.New(h, 1, scheduler.NoClients), JournalBytes: 2 << 20, HistoryBudget: n.budget, Threads: 1, Log: log, Fail: func(err error) { panic(err) }}))
-	worker, port := must(loop.New(h)), must(h.Listen(addr))
+	n.crew = loop.NewCrew(h)
+	worker, port := must(n.crew.NewLoop()), must(h.Listen(addr))
 	endpoint := &peer.Endpoint{Host: h, Identity: peer.Identity{Cluster: 1, Member: n.self}}
 	n.Links = New(Config{Endpoint: endpoint, Workers: []*loop.Loop{worker}, Copies: k.Copies, Keeper: k, Map: func() *partmap.Map { return p.m }, Log: log})
 	p.change(partmap.Command{Nodes: []*partmap.Node{{ID: n.self.Node, Boot: n.self.Boot, Profile: partmap.Profile{PeerAddr: addr}}}})
@@ -130,7 +133,7 @@ func (p *pair) await(what string, done func() bool) {
 	}
 }
 
-// write saves some records of 2 KB on an active.
+// write saves some records on an active.
 func (p *pair) write(n *node, records int) {
 	p.Helper()
 	p.writeTo(n.Copies.Get(0), n, records)
@@ -147,7 +150,7 @@ func (p *pair) writeTo(c *partition.Copy, n *node, records int) {
 				h.Sleep(time.Millisecond)
 			}
 			p.written++
-			txn.Tx.SetString([]byte{byte(p.written % 50)}, fmt.Appendf(nil, "%2000d", p.written), 0)
+			txn.Tx.SetString([]byte{byte(p.written % 50)}, fmt.Appendf(nil, "%*d", p.valueBytes, p.written), 0)
 			must(0, txn.Commit(false, &g))
 			h.Sleep(200 * time.Microsecond)
 		}

@@ -1,6 +1,7 @@
 package base
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -21,8 +22,9 @@ type latencies struct {
 	last    time.Duration
 	repeats int
 	// What has been published since takeInto.
-	count int
-	sum   time.Duration
+	count, runs int
+	sum         time.Duration
+	recent      [256]time.Duration // the last runs
 }
 
 func (l *latencies) Add(d time.Duration) {
@@ -36,11 +38,27 @@ func (l *latencies) Add(d time.Duration) {
 func (l *latencies) Publish() {
 	if l.repeats > 0 {
 		l.ObserveMany(l.last, l.repeats)
-		l.count, l.sum, l.repeats = l.count+l.repeats, l.sum+l.last*time.Duration(l.repeats), 0
+		l.recent[uint8(l.runs)] = l.last
+		l.count, l.runs, l.sum, l.repeats = l.count+l.repeats, l.runs+1, l.sum+l.last*time.Duration(l.repeats), 0
 	}
 }
 
 func (l *latencies) takeInto(d *demand) {
 	d.requests, d.waited = d.requests+l.count, d.waited+l.sum
-	l.count, l.sum = 0, 0
+	l.count, l.runs, l.sum = 0, 0, 0
+}
+
+// queued is how much longer the typical command has taken than the quick ones, since takeInto. That leaves out what
+// distance and disks add to all commands, and what a few slow ones take.
+func (c *Counts) queued() time.Duration {
+	l := &c.Reads
+	if c.Writes.count > l.count {
+		l = &c.Writes
+	}
+	recent := l.recent[:min(l.runs, len(l.recent))]
+	if len(recent) == 0 {
+		return 0
+	}
+	slices.Sort(recent)
+	return recent[len(recent)/2] - recent[len(recent)/32]
 }

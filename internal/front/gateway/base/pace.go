@@ -13,6 +13,10 @@ import (
 // Callers that wait for their replies lose throughput by any delay, unless they are so many that they would queue for longer
 // in any case. So the beat is a fraction of the time that a worker needs to serve each of its recent callers once. A few
 // callers get none, however busy they are.
+//
+// With many nodes each link carries few requests, and it is at the nodes that callers queue. So there the beat is also a
+// fraction of the time that they are seen to queue. And a gateway with too little work for a beat still offers one to the
+// nodes, which may have many such gateways (journal/sparse-links.md).
 
 const (
 	// beatsInTurn is that fraction's denominator. A write waits for about so many beats.
@@ -25,7 +29,9 @@ const (
 	enoughRequests = 64
 	// A beat above usualBeat would raise the writes' 99th percentile (journal/beats.md), unless it shortens queues. So it must
 	// fit beatsInWait times into the mean wait, as when nodes with many links fall behind (journal/waking-clients.md).
-	usualBeat, beatsInWait = 400 * time.Microsecond, 16
+	usualBeat, longBeat, beatsInWait = 400 * time.Microsecond, 800 * time.Microsecond, 16
+	// A worker that uses manyLinks need gather enoughForLink on each, with a beat that fits beatsInQueue times into the queues.
+	manyLinks, enoughForLink, beatsInQueue = 8, 16, 3
 )
 
 // demand is what a worker saw in one window.
@@ -35,6 +41,8 @@ type demand struct {
 	requests        int           // that were answered
 	waited          time.Duration // by those, in all
 	busy            time.Duration
+	links           int           // that had requests
+	queued          time.Duration // see Counts.queued; 0 with few links
 }
 
 // pace is the last whole window of each worker.
@@ -55,6 +63,12 @@ func (t *Thread) Hear(c *Caller) {
 	}
 }
 
+// CountLink counts a link that has requests. Call it once in a window for each.
+func (t *Thread) CountLink() { t.demand.links++ }
+
+// Offer is the beat that the gateway's callers can afford at the nodes, whether or not it keeps that itself.
+func (t *Thread) Offer() time.Duration { return t.offer }
+
 // BeatWindow changes whenever the beat may have.
 func (t *Thread) BeatWindow() host.Instant { return t.demand.window }
 
@@ -73,11 +87,21 @@ func (t *Thread) Pace() {
 	if window == d.window {
 		return
 	}
+	if d.links*magnify >= manyLinks {
+		d.queued = t.Counts.queued()
+	}
 	t.Counts.Reads.takeInto(d)
 	t.Counts.Writes.takeInto(d)
 	all := t.pace.note(t, window)
 	t.demand = demand{window: window}
-	t.Crew.SetBeat(all.beat(t.Config.Workers, magnify, t.Beat() > 0), now)
+	if t.offer = all.beat(t.Config.Workers, magnify); t.offer < loop.ShortestBeat {
+		t.offer = 0
+	}
+	var kept time.Duration
+	if all.isBusy(magnify, t.Beat() > 0) {
+		kept = t.offer
+	}
+	t.Crew.SetBeat(kept, now)
 }
 
 // note takes a worker's demand as a window begins, and returns that of all. The others' may be a window older.
@@ -89,22 +113,32 @@ func (p *pace) note(t *Thread, window host.Instant) (all demand) {
 		if window.Sub(d.window) <= 2*loop.BeatWindow {
 			all.callers, all.inputs, all.requests = all.callers+d.callers, all.inputs+d.inputs, all.requests+d.requests
 			all.waited, all.busy = all.waited+d.waited, all.busy+d.busy
+			all.links, all.queued = all.links+d.links, all.queued+d.queued
 		}
 	}
 	return all
 }
 
+// isBusy reports whether all workers' demand is enough for a beat in the gateway itself.
+func (d demand) isBusy(magnify int, beating bool) bool {
+	busy := d.busy * time.Duration(magnify)
+	return busy >= leastBusy || beating && busy >= leastBusy/2
+}
+
 // beat is what all workers' demand can afford, if each caller counts as so many.
-func (d demand) beat(workers, magnify int, beating bool) time.Duration {
+func (d demand) beat(workers, magnify int) time.Duration {
 	callers := d.callers * magnify
 	if callers < leastCallers || d.waited < leastWaiting*loop.BeatWindow/time.Duration(magnify) {
 		return 0
 	}
-	if busy := d.busy * time.Duration(magnify); busy < leastBusy/2 || busy < leastBusy && !beating {
-		return 0
-	}
+	requests := time.Duration(d.requests)
 	turn := d.busy / time.Duration(d.inputs) * time.Duration(callers) / time.Duration(workers)
-	enough := enoughRequests * loop.BeatWindow * time.Duration(workers) / time.Duration(d.requests)
-	bound := max(usualBeat, d.waited/time.Duration(d.requests)/beatsInWait)
-	return min(turn/beatsInTurn, max(enough, 2*loop.ShortestBeat), bound)
+	enough := enoughRequests * loop.BeatWindow * time.Duration(workers) / requests
+	bound := min(max(usualBeat, d.waited/requests/beatsInWait), longBeat)
+	beat := min(turn/beatsInTurn, max(enough, 2*loop.ShortestBeat), bound)
+	enough = enoughForLink * loop.BeatWindow * time.Duration(d.links) / requests
+	if forLinks := min(d.queued/time.Duration(workers)/beatsInQueue, enough, loop.LongestBeat); forLinks > usualBeat {
+		return max(beat, forLinks)
+	}
+	return beat
 }

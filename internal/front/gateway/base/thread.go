@@ -40,6 +40,7 @@ type Thread struct {
 	Counts     Counts
 	Standstill standstill
 	demand     demand
+	offer      time.Duration
 }
 
 // After a refusal a queue or a feed pauses, for twice as long each time. News of the partition ends the pause.
