@@ -163,6 +163,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [kubernetes](kubernetes.md): Manifests that let a stopped cluster start, and how they are tested
 - [hot-keys](hot-keys.md): Finding hot and large keys, and counting commands, and what that costs
 - [cluster-totals](cluster-totals.md): How every node knows the last 15 minutes, and what `INFO` and `SLOWLOG` mean through a gateway
+- [newcomers-trial](newcomers-trial.md): A secure cluster, a sink, a restore and the audit trail, from the manual alone
 - [status-page](status-page.md): How the status page shows a failover, for 4 nodes or 1,000
 
 ## Testing

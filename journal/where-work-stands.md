@@ -52,7 +52,7 @@ Delete each line when it is done.
 
 ## Features
 
-The manual is just over its 50,000 words, with the finer rules in READMEs beside their code. It lacks a newcomer's trial. The dashboard's queries are tested, but it has not been opened in Grafana.
+The manual is just under its 50,000 words, with the finer rules in READMEs beside their code. [A newcomer's trial](newcomers-trial.md) covered security, a sink and a backup, and left three small things open. The dashboard's queries are tested, but it has not been opened in Grafana.
 
 [Client-side caching](client-caching.md) has had no run beside an on-sale. It [has had a tester](promises-under-faults.md), but not for `REDIRECT`. `INFO` lacks its fields, and `PUBSUB NUMPAT` counts its prefixes. If a gateway goes back to v0.4.1 after the upgrade's finish, which is not supported, a slow connection from two handovers earlier can reach it with a stale cache.
 
