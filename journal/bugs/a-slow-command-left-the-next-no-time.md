@@ -6,8 +6,8 @@
 
 **Cause.** The time for which a command cannot start counts against it, down to a tenth of the timeout. That keeps a pipeline in an outage from taking one timeout after another. But here there was no outage left, and only a transaction across partitions got more.
 
-**Fix.** After a command that took half the timeout or more, the next gets at least a third, unless one has failed during its wait. A third is too short to earn the same again, so the pair takes at most 2.6 s. The first reply is not held back meanwhile.
+**Fix.** After a transaction across partitions that took half the timeout or more, the next gets at least a third, unless one has failed during its wait. A third is too short to earn the same again, so the pair takes at most 2.6 s. The first reply is not held back meanwhile.
 
-To count from any answer, as transactions do, would never let a long pipeline in a surge be late, and so never refuse it.
+We first gave it after any slow command, which broke `TestAWriteThatWaitsForAReadIsStillAnsweredInTime`: a slow plain command shows a slow link, where more time only keeps the client waiting. To count from any answer, as transactions do, would never let a long pipeline in a surge be late, and so never refuse it.
 
 **Test.** `TestACommandBehindASlowOneHasTimeOfItsOwn` got `UNKNOWN` before.

@@ -42,7 +42,7 @@ func (c *client) fixDue() {
 
 // nextTimeout returns when a command that starts now times out, and how long the client had worked when that timeout began.
 // If it has waited for other commands rather than for its own partition, it gets long enough for a healthy one to answer.
-// That is longer if one of them was slow and none has failed: no outage goes on then, but it may still meet a lent key.
+// That is longer if one was a slow crossing and none has failed: no outage goes on then, but it may well meet a lent key.
 func (c *client) nextTimeout() (due host.Instant, worked time.Duration) {
 	switch now, timeout := c.worker.Now, c.Timeout(); {
 	case c.held.ended < now:
@@ -104,10 +104,10 @@ func (c *client) resumeWait(waited time.Duration) {
 }
 
 // noteWork is given the time that each command took. One so long that it may have met an outage is not counted.
-func (c *client) noteWork(took time.Duration) {
+func (c *client) noteWork(r *queue.Request, took time.Duration) {
 	if own := min(took, c.worker.Now.Sub(c.answeredAt)); own < c.worker.Config.Timeout/2 {
 		c.worked += own
-	} else {
+	} else if r.Crossing != nil {
 		c.slowDoneAt = c.worker.Now
 	}
 }

@@ -38,7 +38,7 @@ type replies struct {
 	outputDue      host.Instant  // when the oldest reply in the output would be late
 	timedOutAt     host.Instant  // when one was last given up on
 	failedAt       host.Instant  // when one last got an error of the gateway's own
-	slowDoneAt     host.Instant  // when one was last done that took half the timeout or more
+	slowDoneAt     host.Instant  // when a crossing was last done that took half the timeout or more
 	worked         time.Duration // how long its commands have taken to run, in all (deadline.go)
 	// blocker is a request that must be done before the next command starts.
 	blocker *queue.Request
@@ -203,7 +203,7 @@ func (c *client) Answer(r *queue.Request, reply []byte) {
 func (c *client) give(r *queue.Request, reply []byte) {
 	w := c.worker
 	took := w.Now.Sub(r.Due) + c.Timeout()
-	c.noteWork(took)
+	c.noteWork(r, took)
 	if c.book(r, took); r.Writes() {
 		w.Counts.Writes.Add(took)
 	} else {
