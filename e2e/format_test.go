@@ -118,6 +118,23 @@ func checkTransactions(t *testing.T, c *testcluster.Cluster, rounds int) {
 	}
 }
 
+// Format 5 added caches. This one's limit is so low that it evicts every key.
+func writeEviction(t *testing.T, c *testcluster.Cluster) {
+	operate(t, c).cli("limit", "4", "1B", "--evict", "allkeys-lfu")
+	conn := wire.Dial(t, c.Node(0).Addr, 2)
+	conn.Want("+OK", "SELECT", "4")
+	conn.Want("+OK", "SET", "page", "x")
+	soon(t, "the eviction", func() bool { return conn.Call("DBSIZE").Text == "0" })
+}
+
+func checkEvictions(t *testing.T, c *testcluster.Cluster, rounds int) {
+	o := operate(t, c)
+	o.says(`(?m)^4 .* allkeys-lfu`, "status")
+	if rounds > 1 { // a backup has no history
+		o.says(fmt.Sprintf(`(?s)( evict "page".*){%d}`, rounds), "follow", "--until", "now", "--database", "4", "--accept", "evict")
+	}
+}
+
 // commandsTo returns a func that runs a command, given as words, and prints its reply.
 func commandsTo(t *testing.T, c *testcluster.Cluster) func(string) string {
 	app := appOf(t, c)
@@ -137,6 +154,7 @@ func writeFormatRound(t *testing.T, c *testcluster.Cluster, round int) {
 	}
 	writeTimeline(t, c, round)
 	writeTransaction(t, c)
+	writeEviction(t, c)
 	if writeAdditions(t, c, round); round < 2 {
 		do("RPUSH filler " + strings.Repeat(strings.Repeat("x", 900)+" ", 300)) // a quarter of the budget makes a segment
 	}
@@ -160,6 +178,9 @@ func checkFormatRounds(t *testing.T, c *testcluster.Cluster, version, rounds int
 	if version >= 4 {
 		checkTimeline(t, c, rounds)
 		checkTransactions(t, c, rounds)
+	}
+	if version >= 5 {
+		checkEvictions(t, c, rounds)
 	}
 }
 

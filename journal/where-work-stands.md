@@ -23,7 +23,7 @@ Delete each line when it is done.
 - Neither tester nor second reader: [tails](bugs/last-writes-dropped-after-a-restart.md); the third of a timeout behind a slow command; waiters in convoys; the beats of 0.8 and 1.2 ms, offers of beats, and links that skip them; credit's divided windows and its rule for stalled disks; the controller that stays among crowded peers; giving up roles for a spent quota; the scan's wait for all shared loans; the standby's clock and mail at a promotion. Fills in turn, the lone node's witness and the table of ids have only been read, and the tests of fills were not seen to fail.
 - [A load for caches and pops](patches/caches-and-pops-load.patch) found two stale caches. Run it again with the check of promises.
 - [Wider than their causes](bugs/tests-that-were-eased.md#a-third-reading): `check/turns.go`, `check/outages.go`, and the excuses for a recovery and a slow disk. No seed runs a gateway's general way without beats.
-- `e2e/testdata/format-5.zip` predates shared loans, floors and the standby. Write it again. `packaging/baton.pgo` predates the short ways, but [a new one gained nothing](cost-of-links.md#what-did-not-pay).
+- `e2e/testdata/format-5.zip` has one node, and so no shared loan, tail or standby. `packaging/baton.pgo` predates the short ways, but [a new one gained nothing](cost-of-links.md#what-did-not-pay).
 
 ## Speed
 
