@@ -20,7 +20,7 @@ We did not put evictions in the record of the write that needs them: a script's 
 
 **Choosing.** A cursor goes round the table, takes whole segments until it has 256 candidates, and evicts at most the worst sixteenth. It touches no entry but those that go. Valkey samples five keys for each eviction.
 
-**Memory is freed late.** An evicted value stays until its record is saved, and for as long as a snapshot needs it. Going by the store's size would evict again for the same bytes, so both amounts are subtracted.
+**Memory is freed late.** An evicted, replaced or deleted value stays until its record is saved, and for as long as a snapshot needs it. Going by the store's size would evict again for the same bytes, so both amounts are subtracted.
 
 **A lowered limit does not stop writes.** A write evicts only down to where the cache last stood. The expirer takes it the rest of the way.
 
@@ -50,6 +50,12 @@ Valkey's clock has whole seconds, which counts against it in a run of under a mi
 | 65 | 65 | 1.00 |
 | 80 | 71 | 0.89 |
 | 77 | 63 | 0.81 |
+
+## A second look
+
+A tester read the change and used it on four real nodes. That found two bugs: [a new active refused writes](bugs/new-cache-active-refused-writes.md), and [overwrites evicted other keys](bugs/overwrites-emptied-a-cache.md). Over 30 moves under load, the first gave 15 `OOM` in 62,911 writes, and none in 60,154 once fixed.
+
+With both fixed, 16 clients checked each read through eight kills and freezes and changes of policy. None of 43,018 commands failed or read a stale value. Each node in turn, a snapshot and a restored archive had the same number of keys, and v0.4.1's consumer got deletes. Large values and hashes, fields' deadlines, blocked reads, `FLUSHDB`, a stalled consumer, a rebuild onto filled nodes and tracked keys behaved as documented. A standby's cache was only read.
 
 ## What is left
 

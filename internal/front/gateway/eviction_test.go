@@ -138,3 +138,18 @@ func TestEvictionNeedsLevel5(t *testing.T) {
 	w := newWorldAt(t, gateway.Config{}, format.Level4)
 	w.dialCache(cacheLimit, eviction.AllKeysLRU).says("SET k 1", "+OK", "OBJECT IDLETIME k", "-ERR This database evicts nothing…")
 }
+
+func TestACacheWithRoomEvictsNothingForValuesThatWereReplaced(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	c := w.dialCache(cacheLimit, eviction.AllKeysLRU)
+	c.writePages("SET page%d %s", 0, 180)
+	w.slowSyncs(20 * ms)
+	const writes = 300
+	for range writes {
+		c.send("SET page0 " + cachedPage)
+	}
+	for range writes {
+		c.expect("+OK")
+	}
+	c.says("DBSIZE", ":180")
+}

@@ -35,23 +35,29 @@ type cache struct {
 	// that a write pays for what writes have added, and no more.
 	bar int64
 
-	leaving      []evicted // oldest first
+	leaving      []displaced // oldest first
 	leavingBytes int64
+	counted      record.Index // the last record that leaving has taken in
 	txn          Txn
 }
 
-// evicted is the memory that will be free once a record's undo is.
-type evicted struct {
+// displaced is the memory that will be free once a record's undo is: what it has evicted, replaced or deleted.
+type displaced struct {
 	index record.Index
 	bytes int64
 }
 
-// tickCache follows the database's policy and its nodes' room, and asks for evictions if any may be needed.
-func (c *Copy) tickCache(t *Tick, d *Duties) {
+func (k *cache) noteLeaving(through record.Index, bytes int64) {
+	if bytes > 0 {
+		k.leaving, k.leavingBytes, k.counted = append(k.leaving, displaced{through, bytes}), k.leavingBytes+bytes, through
+	}
+}
+
+// noteCache follows the database's policy and its nodes' room.
+func (c *Copy) noteCache(t *Tick) {
 	l, policy := c.lead, t.Map.Database(t.Map.DatabaseOf(c.id)).Evicts
-	atHand := c.keys.Store != nil && !c.keys.Lent()
 	if policy == eviction.None {
-		if l.cache = nil; atHand {
+		if l.cache = nil; c.keysAtHand() {
 			c.keys.Store.SetEviction(policy, 0)
 		}
 		return
@@ -63,10 +69,11 @@ func (c *Copy) tickCache(t *Tick, d *Duties) {
 	if k.policy = policy; k.spareAt == 0 || t.Now.Sub(k.spareAt) >= ceilingTime {
 		k.spare, k.spareIsNew, k.spareAt = c.spareRoom(t), true, t.Now
 	}
-	if c.serving() && (!atHand || c.isOverCeiling()) {
-		d.Expire = append(d.Expire, c)
-	}
 }
+
+func (c *Copy) keysAtHand() bool { return c.keys.Store != nil && !c.keys.Lent() }
+
+func (c *Copy) mayNeedEvictions() bool { return c.serving() && (!c.keysAtHand() || c.isOverCeiling()) }
 
 // updateCache brings the store and the ceiling up to date with the last tick. It needs the keys.
 func (c *Copy) updateCache() *cache {
@@ -102,6 +109,10 @@ func (c *Copy) passingBytes() int64 {
 	c.keys.Release(c.log.Saved)
 	for len(k.leaving) > 0 && !c.keys.Store.HoldsUndo(k.leaving[0].index) {
 		k.leaving, k.leavingBytes = k.leaving[1:], k.leavingBytes-k.leaving[0].bytes
+	}
+	if last := c.log.Last.Index; last > k.counted {
+		k.noteLeaving(last, c.keys.Store.DisplacedBytes(k.counted))
+		k.counted = last
 	}
 	return k.leavingBytes + c.keys.Store.PinnedBytes()
 }
@@ -156,7 +167,5 @@ func (c *Copy) evictFor(job *Txn, r *Request) (enough bool) {
 func (t *Txn) evictBelow(level int64) {
 	c, k := t.copy, t.lead.cache
 	bytes := t.Tx.EvictKeys(c.liveBytes() - level + min(level/128, mostBatchBytes) + 1)
-	if bytes > 0 {
-		k.leaving, k.leavingBytes = append(k.leaving, evicted{c.log.Last.Index + 1, bytes}), k.leavingBytes+bytes
-	}
+	k.noteLeaving(c.log.Last.Index+1, bytes)
 }

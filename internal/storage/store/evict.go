@@ -98,6 +98,19 @@ func (s *Store) HoldsUndo(i record.Index) bool {
 	return len(oldest) > 0 && oldest[0].index <= i
 }
 
+// DisplacedBytes is about what the undo of the commits after some index keeps of the values that they replaced or removed.
+func (s *Store) DisplacedBytes(after record.Index) (bytes int64) {
+	for _, st := range slices.Backward(s.undo.steps[s.undo.first:]) {
+		if st.index <= after {
+			break
+		}
+		if st.kind == undoReplace {
+			bytes += int64(Value{entry: st.entry, mem: &s.memory}.memoryBytes())
+		}
+	}
+	return bytes
+}
+
 // PinnedBytes is about what an open snapshot keeps of the values that have been replaced or evicted since it began.
 func (s *Store) PinnedBytes() int64 {
 	if s.snapshot == nil {
