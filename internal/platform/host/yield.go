@@ -1,8 +1,8 @@
 package host
 
 import (
+	"runtime"
 	"time"
-	_ "unsafe" // for go:linkname
 )
 
 // YieldInterval keeps a busy thread under the 10 ms after which the runtime's monitor takes it for a hog, and then watches
@@ -16,12 +16,6 @@ type Yielder struct{ last Instant }
 func (y *Yielder) Yield(now Instant) {
 	if now.Sub(y.last) > YieldInterval {
 		y.last = now
-		goyield()
+		runtime.Gosched()
 	}
 }
-
-// goyield is runtime.Gosched, but wakes no other thread. That one would often take the goroutine over, and then wait for
-// a core that the kernel has chosen as for an idle thread. Go keeps it open to other packages: see go.dev/issue/67401.
-//
-//go:linkname goyield runtime.goyield
-func goyield()
