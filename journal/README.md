@@ -20,6 +20,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [piles](piles.md): Replicas that take packets without visiting their copies; quicker applying, streams and ticks
 - [stalls](stalls.md): The ninth: why fewer instructions no longer help, and what keeps the nodes from their targets
 - [waking-clients](waking-clients.md): Why a core idles flat out, and writing replies so that fewer wake their readers
+- [where-the-time-goes-on-six-cores](where-the-time-goes-on-six-cores.md): The on-sale beside its limit, a round trip cut into its waits, and designs that did not shorten it
 - [cost-of-links](cost-of-links.md): Request ids and spare sheaves on a node with many gateways, and the profile that remains
 - [one-machine](one-machine.md): What stops one node from scaling to many cores; searches of long lists
 - [sparse-links](sparse-links.md): Packets among many gateways and many nodes, and their floor

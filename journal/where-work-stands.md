@@ -29,9 +29,10 @@ Delete each line when it is done.
 
 [The figures](../docs/performance.md#the-on-sale) meet the targets for single commands and failover, and miss the others. A lone client's write, the open-loop rate within 10 ms, and the first version need quiet runs on the last commit.
 
-- Instructions have fallen to 0.55 on nodes and about 0.6 in the gateway, but time much less. [One core of six stays idle](waking-clients.md), which needs a run on a kernel that does not pack threads, and with single commands the kernel has 65% of the gateway's time. [The short way](short-way.md), [the gateway's](gateway-short-way.md), [piles](piles.md), [beats](beats.md) and [early reads](early-reads.md) have the profiles.
+- Instructions have fallen to 0.55 on nodes and about 0.6 in the gateway, but time much less. [One core of six stays idle](where-the-time-goes-on-six-cores.md), which needs a run on a kernel that does not pack threads, and with single commands the kernel has 81% of the gateway's time. [The short way](short-way.md), [the gateway's](gateway-short-way.md), [piles](piles.md), [beats](beats.md) and [early reads](early-reads.md) have the profiles.
 - [One node on eight cores](one-machine.md) serves 1.6 times what v0.4.1 did, against an aim of 2, and 1.2 times once anything has published. It waits for its disk. That rule has had no tester. [Direct pipelines and the nodes' instructions](stalls.md) miss their aims too.
 - Not begun: bytes on disk; one link for a gateway.
+- [Two patches](where-the-time-goes-on-six-cores.md#two-designs-that-were-built-and-not-kept) for threads that wait for cores need ten or more quiet runs each, with write p99 at a fixed rate.
 - Stalls of 0.2 to 0.5 s when load begins are not traced.
 - [Atomic bare commands](bare-commands.md) made `MSET` of random keys 2 to 10 times slower, and of contended keys about 15 times. [That and other gaps](slow-commands.md#what-was-left-and-why) remain, such as a first `PSUBSCRIBE` and TLS handshakes.
 
