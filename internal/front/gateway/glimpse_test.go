@@ -196,3 +196,18 @@ func TestEachNodeChecksTheUserOfAGlimpse(t *testing.T) {
 	}
 	c.says("MGET "+home+" "+open+" "+shut, "-NOPERM…")
 }
+
+func TestAMultiOfReadsHeedsItsWatches(t *testing.T) {
+	w, keys := newUncopiedWorld(t)
+	c, other := w.dial(), w.dial()
+	for _, watched := range append(keys, "unread") {
+		for _, changes := range []bool{false, true} {
+			want := `*[$"0" $"0" $"0"]`
+			if c.says("WATCH "+watched, "+OK"); changes {
+				other.says("SET "+watched+" 0", "+OK")
+				want = "N"
+			}
+			c.says("MULTI", "+OK", "GET "+keys[0], "+QUEUED", "GET "+keys[1], "+QUEUED", "GET "+keys[2], "+QUEUED", "EXEC", want)
+		}
+	}
+}

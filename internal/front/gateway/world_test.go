@@ -40,6 +40,7 @@ type world struct {
 	alone    bool         // its nodes join nobody
 
 	generalWay     bool          // for the nodes that start from now on
+	leases         bool          // likewise
 	historyBudget  int64         // of the nodes that start from now on
 	allowanceBytes int64         // likewise
 	dawdle         time.Duration // for which a node's next random number takes
@@ -107,7 +108,7 @@ func (w *world) start(i int) {
 		Join:    []string{fmt.Sprint("n", (i+1)%3, ":8000"), fmt.Sprint("n", (i+2)%3, ":8000")},
 		Version: "test", Users: w.config.Users, Log: slog.New(slog.DiscardHandler), Arena: arena, Workers: 1, MaxConnections: 100,
 		MemoryLimit: 1 << 30, JournalBytes: 16 << 20, HistoryBudget: w.historyBudget, FailureTimeout: node.DefaultFailureTimeout, RebuildAfter: time.Hour,
-		AllowanceBytes: w.allowanceBytes, GeneralWay: w.generalWay,
+		AllowanceBytes: w.allowanceBytes, GeneralWay: w.generalWay, ReadLeases: w.leases,
 	}
 	if w.nodes[i] = nil; w.alone {
 		config.Join = nil
