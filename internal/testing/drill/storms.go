@@ -164,8 +164,8 @@ func (d *Drill) churnAndKill(ctx context.Context, handOvers, kills int) (rate fl
 }
 
 // Churn makes so many handovers as fast as they go, and so many kills among them, while backfillers
-// consumers keep opening streams from the start, a few partitions at a time. No role change, no consumer's
-// connecting and no stream request may take over the Limit.
+// consumers keep opening streams from the start, a few partitions at a time. No role change or
+// stream request may take over the Limit.
 func Churn(handOvers, kills, backfillers int) Script {
 	const streamsEach = 8
 	return func(ctx context.Context, d *Drill) error {
@@ -180,13 +180,13 @@ func Churn(handOvers, kills, backfillers int) Script {
 		began := time.Now()
 		err = d.Timely(ctx, func() error {
 			var stop atomic.Bool
-			var dials, waits collector
+			var waits collector
 			var group errgroup.Group
 			book := newLedger()
 			for range backfillers {
 				group.Go(func() (err error) {
 					for !stop.Load() && err == nil {
-						err = d.backfill(ctx, book, rand.Perm(len(s.Partitions))[:streamsEach], &dials, &waits)
+						err = d.backfill(ctx, book, rand.Perm(len(s.Partitions))[:streamsEach], &waits)
 						sleep(ctx, rand.N(500*time.Millisecond))
 					}
 					return err
@@ -195,9 +195,7 @@ func Churn(handOvers, kills, backfillers int) Script {
 			rate, err := d.churnAndKill(ctx, handOvers, kills)
 			stop.Store(true)
 			err = errors.Join(err, group.Wait())
-			d.Logf("%.0f handovers a second; consumers that connected: %v; streams opened on disk, until their first change: %v",
-				rate, dials.sorted(), waits.sorted())
-			err = errors.Join(err, d.timely("the slowest consumer to connect", dials.sorted().Quantile(1), nil))
+			d.Logf("%.0f handovers a second; streams opened on disk, until their first change: %v", rate, waits.sorted())
 			return d.timely("the slowest stream request", waits.sorted().Quantile(1), err)
 		})
 		_, late := d.logRoleChanges(began)
@@ -205,9 +203,8 @@ func Churn(handOvers, kills, backfillers int) Script {
 	}
 }
 
-// backfill opens streams from the start. It times the search for the cluster, which dials every seed, and from then
-// each stream's first change.
-func (d *Drill) backfill(ctx context.Context, book *ledger, partitions []int, dials, waits *collector) error {
+// backfill opens streams from the start, and times each one's first change.
+func (d *Drill) backfill(ctx context.Context, book *ledger, partitions []int, waits *collector) error {
 	ctx, cancel := context.WithTimeout(ctx, 4*Limit)
 	defer cancel()
 	began := time.Now()
@@ -216,8 +213,6 @@ func (d *Drill) backfill(ctx context.Context, book *ledger, partitions []int, di
 		return err
 	}
 	defer c.Close()
-	dials.add(time.Since(began))
-	began = time.Now()
 	flowing := map[int]bool{}
 	return book.read(ctx, c, func(events []changes.Event) bool {
 		for _, e := range events {
