@@ -184,6 +184,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [test-time](test-time.md): What CI built again and again, and how its jobs are dealt out
 - [planted-bugs](planted-bugs.md): Planting bugs, to show that the checks can fail
 - [promises-check](promises-check.md): Checking the promises with a recorder that shares no code with Baton
+- [reading-glimpses-and-tails](reading-glimpses-and-tails.md): A second reading of glimpses, tails, admission and sparse links
 - [cases-that-expected-the-old-behaviour](cases-that-expected-the-old-behaviour.md): Why eight testers' scripts were replaced
 - [upgrade](upgrade.md): Checking the move from the first release against that release's own answers
 - [bugs](bugs.md): A table of the bugs fixed up to 70cda98, what found each, and the test that guards it
