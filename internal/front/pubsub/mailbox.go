@@ -89,6 +89,21 @@ func (b *Mailbox) Park(p *Push) {
 	b.add(&b.parked, p)
 }
 
+// Unpark takes back some of the parked pushes, which are given in the order of their parking.
+func (b *Mailbox) Unpark(pushes []*Push) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.parked = slices.DeleteFunc(b.parked, func(p *Push) bool {
+		if len(pushes) == 0 || p != pushes[0] {
+			return false
+		}
+		pushes = pushes[1:]
+		b.office.hold(p, -1)
+		b.bytes.Add(int64(-p.size()))
+		return true
+	})
+}
+
 func (b *Mailbox) add(to *[]*Push, p *Push) {
 	if !b.closed {
 		b.office.hold(p, 1)

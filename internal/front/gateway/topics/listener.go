@@ -401,8 +401,10 @@ func (l *listener) deliver(f *feed, n *pubsub.Notice) {
 				if *push == nil {
 					*push = messagePush(e.Topic, m, s.Proto)
 				}
-				s.parked = s.parked || member.Holder.stage == joining
-				if s.parked {
+				if member.Holder.stage == joining {
+					s.early = append(s.early, *push)
+				}
+				if len(s.early) > 0 {
 					s.Mailbox.Park(*push)
 				} else {
 					s.Mailbox.Put(*push)

@@ -38,7 +38,8 @@ type Subscriber struct {
 	Limits *auth.Limits
 	Proto  int
 	closed bool
-	parked bool // a message is waiting in its mailbox for the answer to its change
+	// early has the messages of topics that are joining. They and all that follow them wait for the answer to its change.
+	early []*pubsub.Push
 	// since is when it last went from no subscriptions to some.
 	since host.Instant
 	// departure has its move, once it has gone to a successor.
@@ -303,10 +304,10 @@ func (c *change) end(failure string) {
 	if len(c.topics) == 0 {
 		c.confirm(&w, nil)
 	}
-	if s.parked && failure != "" { // it has messages of topics that it is not getting
-		s.Mailbox.Break()
+	if failure != "" {
+		s.Mailbox.Unpark(s.early)
 	}
-	s.parked = false
+	s.early = nil
 	hangsUp := failure == errtext.Unavailable && c.mayRenew
 	if failure != "" && !c.Ends {
 		if w.Buf = nil; !hangsUp {
