@@ -14,6 +14,9 @@ A model that had written none of it read the changes from a20a9edfd to 065e21520
 
 Only glimpses got new tests. The other rows are from reading. Flushes, expiries and tracking beside a glimpse were only read too.
 
+**On real processes,** three nodes went one by one from e4f9a9eb to a build with the race detector, beside a gateway of each release. After the finish one node was killed, and another frozen.
+In that one light run, 713 transactions, 3,619 reads across slots and 591 new patterns met no error, torn or stale read, missed message or race.
+
 **The eased check.** 4dc571728 timed a consumer's connecting apart from its first change, in the `churn` drill. Each got the whole limit, so the two could take 10 s where they had 5. That is taken back. Figures of `churn` from commits in between leave the connecting out of a stream request's time.
 
 The other changes to tests, checkers and planted bugs are as strict as before, or follow a change of behaviour that was meant.
