@@ -44,6 +44,8 @@ A node's threads woke 0.6 times for each operation, or 10,000 times a second.
 - **Queues.** From eight links on, a beat may be a third of the gap between the median wait and the quickest few, up to 1.2 ms. The mean would count distance and blocked pops. It did not lengthen the beat in the sparse shape.
 - **The reply to `ONCE.BEAT`** waits for the link's next answer. That is the fall from 0.78 to 0.75, and was on in each changed row.
 
+A last sitting was to time the rule for queues by itself, and offers with the bar at eight. Its host took up to ten cores, and one build served 105,000 to 360,000 a second, so **neither has a figure of its own.** Three nodes at 20,000 a second were level in it.
+
 On sixty machines at 1.5 million a second, in one run of 18 s each:
 
 | | A node's packets in and out, thousands a second | Its cores | Cores' worth waiting to run | Write p50, p99 |
