@@ -54,6 +54,45 @@ So a promotion meets its 3 s, at sizes up to 150 MiB a node. The mark's age met 
 
 `scripts/cost` shows no rise: 9,925 instructions for a direct command against 9,944 recorded. The primary's throughput with a standby was not measured, since both regions shared their cores.
 
+## Checked from outside
+
+A tester who wrote none of this ran the manual's steps eight times at 065e21520, and checked what redis-py had sent and got through a gateway. No promise was broken.
+
+Each region had four nodes and 64 partitions, on loopback with one clock. Two or three runs shared four cores. The load was a few hundred commands a second: six buyers with transactions over four keys, contended holds of 1.5 to 9 s, pushes and blocking pops, and messages in transactions. `baton follow --name` read it all.
+
+For 14 s, one node or shipper after another was killed or frozen, in either region. Then the primary was killed, frozen, or left running with both shippers dead, and the standby was promoted. In the runs with TLS or a cache, one of the standby's nodes was killed just before. Four seconds later the primary and the shippers came back. All five steps of failing back followed, with 5 s more of faults before the third.
+
+| Run | The primary | The mark's age | `promote` took | Every buyer had sold again | The consumer had a new change | Acknowledged sales that were lost |
+|---|---|--:|--:|--:|--:|--:|
+| Plain | killed | 0.5 s | 0.22 s | 0.42 s | 1.4 s | 13 |
+| Plain | left running | 2.1 s | 0.28 s | 0.55 s | 1.7 s | 178 |
+| TLS and users | frozen | 0.6 s | 0.52 s | 0.52 s | 1.8 s | 13 |
+| TLS and users | killed | 1.6 s | 0.26 s | 0.34 s | 1.4 s | 150 |
+| A cache of 4 MiB, not yet full | left running | 2.0 s | 0.37 s | 0.46 s | 1.4 s | 144 |
+| The same, evicting | frozen | 0.5 s | 0.15 s | 0.32 s | 1.6 s | 32 |
+| The same, with values of 64 KB | killed | 5.1 s | 0.48 s | 0.34 s | 1.4 s | 529 |
+| A cache that evicts for its nodes' 32 MiB | left running | 4.4 s | 0.22 s | 0.17 s | 1.6 s | 706 |
+
+Times are from the start of `promote`. Where the primary was left running, 1.5 s of the mark's age is the wait after the shippers were killed.
+
+| Promise | Found |
+|---|---|
+| Transactions are whole, and `lost` lists the rest | Of 41,000 acknowledged sales, 39,235 were kept whole, and 1,765 were listed whole. None was both or neither, and no lost one was acknowledged before the mark. Of 44 that got an error, 27 were listed whole, and 17 were nowhere. The list was the same after a restart. |
+| No hold ends early | None did of the 212 that spanned the first promotion and were won again. |
+| Pops and messages | Of 17,798 items, five were popped twice, each first after the mark. The only acknowledged push that nobody got was listed. None of 9,578 messages was repeated. |
+| The old primary is fenced | Status said so within 1.7 s of its return, or the shippers'. No node then served a read, even after a restart. |
+| Consumers follow | Each run's lines, with their rollbacks, gave exactly the cluster's last seats, orders and counters. |
+| Failing back loses nothing | Both regions had the same keys, apart from holds. The cache that is bound by its nodes had two fewer of 374, presumably evicted after the promotion. Each full copy took 3 to 9 s. |
+
+Some things looked wrong at first, or may surprise an operator:
+
+- **25 of 7,366 holds were short,** by up to 41 ms or 0.46%. All were taken after a promotion. A promoted partition starts about 100 to 250 ms behind, and makes that up at 0.5%, as after a failover. The promise allows 1.5%.
+- **Faults in quick succession keep the mark from moving,** though clients hardly notice any of them. Three in a row left it 5 s old.
+- **After a clean fail back, `lost` was never empty.** It listed two to seven `expire` lines, for holds that ended after the mark.
+- **A named consumer is rolled back to 0,** and gets a snapshot only where the standby's history does not start there. Otherwise it gets every change again.
+
+A second reading of dbbac2099 found no fault. The runs had no clock that was ahead, and no `--accept-torn`, so its comparing of clocks has only its own tests.
+
 ## What is left
 
 - **`switchover`.** The design closes the primary, ships to the end of its closed epochs, makes it the next reign's standby, and only then promotes the peer. Fenced epochs are its closed ones. It waits for a simulator with two clusters, which needs a shipper that runs on `platform/host`.
@@ -62,5 +101,5 @@ So a promotion meets its 3 s, at sizes up to 150 MiB a node. The mark's age met 
 - A standby's copies are not vetted, so it sets no orphan aside. If all its voters came back on disks from before a promotion, `baton recover` would treat it as a standby, and keep only the best copy that is up.
 - If the primary's skew changes later, the standby's does not. Lifetimes hold, but times of day are off after a promotion. Status warns once the clocks are a second apart.
 - The clocks are compared only while a shipper works, and not during one round of snapshots. Drift since then is not allowed for beyond 100 ms.
-- Nothing has run with TLS, with `--hide-crashes`, or on more than five nodes a region.
-- The copies' part runs through seeded faults, one partition at a time. The shipper, loans and request ids are tested only with real processes. Mail across a promotion is tested only at its home.
+- Nothing has run with `--hide-crashes`, or on more than five nodes a region.
+- The copies' part runs through seeded faults, one partition at a time. The shipper, loans and request ids are tested only with real processes. No test in the repository follows mail across a promotion, except at its home.

@@ -20,7 +20,7 @@ Delete each line when it is done.
 
 - 10,000 new seeds on one commit; a [check of all promises](promises-under-faults.md) at the on-sale's rate, with the standby too, after any change that follows 3c4037ca. Long pipelines of contended transactions once passed 40 s on starved cores.
 - A new tester for the pulse, the piles, the direct clients' short way, [glimpses](glimpses.md), `LISTEN.AGAIN`, the script cache, and the removal of level 3.
-- Neither tester nor second reader: [tails](bugs/last-writes-dropped-after-a-restart.md); the third of a timeout behind a slow command; waiters in convoys; the beats of 0.8 and 1.2 ms, offers of beats, and links that skip them; credit's divided windows and its rule for stalled disks; the controller that stays among crowded peers; giving up roles for a spent quota; the scan's wait for all shared loans; the standby's clock and mail at a promotion. Fills in turn, the lone node's witness and the table of ids have only been read, and the tests of fills were not seen to fail.
+- Neither tester nor second reader: [tails](bugs/last-writes-dropped-after-a-restart.md); the third of a timeout behind a slow command; waiters in convoys; the beats of 0.8 and 1.2 ms, offers of beats, and links that skip them; credit's divided windows and its rule for stalled disks; the controller that stays among crowded peers; giving up roles for a spent quota; the scan's wait for all shared loans. Fills in turn, the lone node's witness and the table of ids have only been read, and the tests of fills were not seen to fail.
 - [A load for caches and pops](patches/caches-and-pops-load.patch) found two stale caches. Run it again with the check of promises.
 - [Wider than their causes](bugs/tests-that-were-eased.md#a-third-reading): `check/turns.go`, `check/outages.go`, and the excuses for a recovery and a slow disk. No seed runs a gateway's general way without beats.
 - `e2e/testdata/format-5.zip` has one node, and so no shared loan, tail or standby. `packaging/baton.pgo` predates the short ways, but [a new one gained nothing](cost-of-links.md#what-did-not-pay).
@@ -57,4 +57,4 @@ The manual is just under its 50,000 words, with the finer rules in READMEs besid
 
 [Client-side caching](client-caching.md) has had no run beside an on-sale. It [has had a tester](promises-under-faults.md), but not for `REDIRECT`. `INFO` lacks its fields, and `PUBSUB NUMPAT` counts its prefixes. If a gateway goes back to v0.4.1 after the upgrade's finish, which is not supported, a slow connection from two handovers earlier can reach it with a stale cache.
 
-[The standby](standby.md#what-is-left) has no `switchover`, no `rejoin`, and no short rollbacks for names. It has been reviewed only by reading, and has had no run in the simulator or between real regions. On starved cores its mark was 5 to 10 s old at p99, against a target of 1 s, and its cost to the primary is unmeasured.
+[The standby](standby.md#what-is-left) has no `switchover`, no `rejoin`, and no short rollbacks for names. It has passed [a check from outside](standby.md#checked-from-outside) under a light load, but has had no run in the simulator, between real regions, or with clocks apart. On starved cores its mark was 5 to 10 s old at p99, against a target of 1 s, and its cost to the primary is unmeasured.
