@@ -57,3 +57,38 @@ The same loads ran once each on the last commit that changed code, with cores of
 | The simulator: `gateway`, `sweeps`, `pipelines` and `refills` | Seeds 7000001 to 7000120 | 480 runs | Held |
 
 The standby was in none of these, and neither full checker ran at the on-sale's rate.
+
+## Again, with glimpses, eviction and surges
+
+A third tester (a model) who had written none of the code ran these on twelve cores of a machine whose load was 50 to 120. The promises were those above, and what is new: reads across slots are one moment, a cache gives a key's last value or none, and nothing else is evicted. Each run had 20 to 45 s of faults. The [new loads](patches/reads-and-surges-load.patch) apply on top of [the last](patches/caches-and-pops-load.patch), and use four gateways.
+
+| Load | Faults | At 0e7a5a93 | At 39c81879 |
+|---|---|---|---|
+| The independent load | Its default kinds | 121,519 answers held | 168,323 held |
+| The same, with every copy compared | Power cuts, also of all nodes, and stalled disks | 141,341; **one closed subscriber** | 166,437 held |
+| Its transactions and reads, with mixed leases | Kills, freezes, cuts, resets, moves | 114,966 held | 222,789; **one null `EXEC`** |
+| Its writes, flat out through four gateways | The same | 98,576 held | 206,437 held |
+| `baton-faults run` | Seed 333044117 | 205,611 held | |
+| The same with `--sweeps` | Seed 45966165 | 145,455 held | |
+| The same with `--mixed v0.4.1` | Seed 483700769 | 534,339 held | |
+| Caches, and pops | Kills, freezes, moves, handovers, crashes | 9,658 entries and 137,640 elements held | |
+| `MGET` and `MULTI`s of reads, beside `MSET`, `DEL` and transfers | Kills, also of all nodes, freezes, resets, moves | 39,701 reads held, in two runs | 61,432 held |
+| New patterns' subscribers, in those runs | | 246,572 messages held | 446,032 held |
+| Four policies of eviction, in those runs | | 34,860 reads held, 647 of evicted keys | 64,484 held, 9,153 of them |
+| A surge of 1,200 deep pipelines of counters | Kills, freezes, resets, moves, frozen gateways | 5.6 million writes in two runs, 2.8 million refused, 67 in doubt | 5.7 million, 1.7 million refused, none in doubt |
+| Subscribers that keep one channel and change others | Three outages of all nodes | **One of 40 closed** | 35,559 rounds held |
+| The on-sale, two consumers | A kill, a freeze of 4 s, a disk stalled for 5 s | 47,775 a second, 12 refusals, no violation | 128,333 a second, no error or violation. No write waited over 0.54 s |
+
+No write was lost, torn or doubled, and no refused one took effect. The checks of reads, patterns, eviction and surges each failed when the load forged a reply.
+
+- **Closed subscribers.** The one of 40 was [a bug](bugs/a-failed-subscribe-closed-its-subscriber.md), which 39c81879 fixes. The other left no line in the gateway's log, so it was not that. By reading, it had dropped all its channels in the second before the outage, and so counted as a new subscriber, as P8 allows. The record cannot confirm this.
+- **The null `EXEC`** was reported as a lost write, since the checker takes null for success where it sent no `WATCH`. Null says that nothing was applied. The checker's clients keep a direct connection after a `WATCH` got `MOVED`, and a node should then forget that watch. A look ahead that found nothing left an empty block, which passed for input, so the node forgot it one turn late. A client on the node's core was quicker in 37 of 258 tries with no fault, and in 57 of 274 at v0.4.1. The first guesses, a move between the `WATCH` and its read, and the new short way of transactions, were wrong.
+- Three runs that looked for more such nulls got only idle cores of a full machine. They missed the limits of 5 s, two never became healthy and so compared no keys, and none had a null.
+
+**The earlier losses,** at 0e7a5a93. The scripts held for large pages, a stored reply that is not RESP, unknown scripts, a full disk under a named consumer, a very large pipeline, pops in a crash, two old disks and a cold archive. New tries held too:
+
+- Two of seven nodes came back on copies 10 s old amid 22,697 writes. Four partitions waited for the third node, and no counter went back.
+- Pipelines of 300,000 writes went through a kill, and through a gateway's stop, and each write ran once.
+- 120 transactions with unknown or flushed scripts ran whole or not at all (at 39c81879). The first version of this check wrongly expected gateways to share their scripts.
+
+**Not covered:** either full checker at the on-sale's rate, since the independent one had at most 5,000 answers a second. XFS, which this machine cannot mount. Full disks under load, clocks, TLS, backups, recoveries, the standby, and eviction for a node's own room. No metric says how many reads took a glimpse.
