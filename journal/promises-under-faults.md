@@ -60,7 +60,7 @@ The standby was in none of these, and neither full checker ran at the on-sale's 
 
 ## Again, with glimpses, eviction and surges
 
-A third tester (a model) who had written none of the code ran these on twelve cores of a machine whose load was 50 to 120. The promises were those above, and what is new: reads across slots are one moment, a cache gives a key's last value or none, and nothing else is evicted. Each run had 20 to 45 s of faults. The [new loads](patches/reads-and-surges-load.patch) apply on top of [the last](patches/caches-and-pops-load.patch), and use four gateways.
+A third tester (a model) who had written none of the code ran these on twelve cores of a machine whose load was 50 to 120. The promises were those above, and what is new: reads across slots are one moment, a cache gives a key's last value or none, and nothing else is evicted. Most runs had 30 to 45 s of faults. The [new loads](patches/reads-and-surges-load.patch) apply on top of [the last](patches/caches-and-pops-load.patch), and use four gateways.
 
 | Load | Faults | At 0e7a5a93 | At 39c81879 |
 |---|---|---|---|
@@ -91,4 +91,4 @@ No write was lost, torn or doubled, and no refused one took effect. The checks o
 - Pipelines of 300,000 writes went through a kill, and through a gateway's stop, and each write ran once.
 - 120 transactions with unknown or flushed scripts ran whole or not at all (at 39c81879). The first version of this check wrongly expected gateways to share their scripts.
 
-**Not covered:** either full checker at the on-sale's rate, since the independent one had at most 5,000 answers a second. XFS, which this machine cannot mount. Full disks under load, clocks, TLS, backups, recoveries, the standby, and eviction for a node's own room. No metric says how many reads took a glimpse.
+**Not covered:** either full checker at the on-sale's rate, since the independent one had at most 5,200 answers a second. XFS, which this machine cannot mount. Full disks under load, clocks, TLS, backups, recoveries, the standby, and eviction for a node's own room. No metric says how many reads took a glimpse.
