@@ -196,10 +196,12 @@ An entry tells of the code as it was then, so some name packages that have since
 - [timing-outages](timing-outages.md): Timing a partition's outage from outside
 - [zone-traffic](zone-traffic.md): How many bytes of the on-sale cross zones
 - [fleet](fleet.md): What runs on 60 and 1,000 nodes taught
+- [where-the-time-goes](where-the-time-goes.md): Each phase of the on-sale on sixty nodes, beside its limit
 - [large-cluster-outage](large-cluster-outage.md): Why a hundred starved voters elected nobody, and how they take turns
 - [baseline](baseline.md): The first version that ran, 32ba10a, and its figures
 - [earlier-releases](earlier-releases.md): All that each release up to v0.4.1 added and fixed
 - [figures-at-679f921](figures-at-679f921.md): All the measured figures of the first release
+- [figures-of-small-clusters](figures-of-small-clusters.md): Four to 104 nodes on separate machines, beside v0.4.1
 - [figures-of-fleets-at-level-4](figures-of-fleets-at-level-4.md): Sixty machines and a thousand nodes with v0.4.0
 - [figures-of-earlier-fleets](figures-of-earlier-fleets.md): Sixty machines and a thousand nodes before format level 4, and nine beside Valkey
 - [figures-up-to-1b2439f8](figures-up-to-1b2439f8.md): Those of the second and third, with the comparisons with Valkey

@@ -348,7 +348,7 @@ Credit, the pulse, the short ways and beats had run only on one machine, where a
 | 4 | Do 101 loaded voters keep their controller? | Its 100 connections cost nothing on loopback, and every stall is shared. | 104 nodes on 13 machines, and 6 for load |
 | 5 | If those pass: are 6M a second served through a kill, a hot event and a lost zone, and how far behind are two consumers? | It needs about 500 cores. | The sixty, once |
 
-Two were asked again: 4 once the controller stayed among crowded peers, and 3 once fills took turns. [The manual](../docs/fleet.md) has the figures.
+Two were asked again: 4 once the controller stayed among crowded peers, and 3 once fills took turns. [The figures](figures-of-small-clusters.md) are apart.
 
 ### 1. The pulse
 
@@ -411,9 +411,9 @@ With pauses at that threshold and only 2.5 a second, one seed in 32 still resign
 
 **No gain in service is shown.** On the same machines it served 379,000 to 450,000 a second, against 382,000, and the slowest request took 19 to 30 s, against 24. The live node whose failover we read had been silent for 1.2 s, which is all that a pulse earns.
 
-### 5. The sixty: not run
+### 5. The sixty: the plan
 
-It is to run once, on a release's last code. These sizes follow from the runs above, and have not been tried. It takes about 470 cores for 15 minutes.
+These sizes followed from the runs above. [The run itself](where-the-time-goes.md#the-job) needed four times the connections. It takes about 470 cores for 15 minutes.
 
 | Machines | Each runs |
 |---|---|
@@ -434,3 +434,79 @@ Start with e4f9a9eb, and upgrade under the first rate alone. Then run both rates
 - **Sample each machine's stolen time and dropped packets every second.** The worst host changed within minutes, so replacing machines helped little. One slow node sets the pace of all.
 - **A gateway's machine may be the limit.** At 200,000 a second it needs about 200 MB a second, and one connection carried 160. If it drops packets, use 60 gateways of one worker.
 - Wait for a killed process's ports to close before starting the next, and stop all of an old cluster before reading logs for false failovers.
+
+## The sixty and the thousand at format level 5
+
+### The questions
+
+The small clusters passed, and one machine carries a tenth of the load that is aimed at. These need the full size.
+
+1. Are 6M a second served, with nothing in doubt, through a kill, a hot event and a lost zone? How far behind are two consumers of everything, and how old is an archive's newest mark?
+2. Where does the time go at that size, and what sets the ceiling: the nodes' cores, the gateways', the disks, the network, or one slow machine?
+3. Does a rolling upgrade from e4f9a9eb at 1.5M a second give an error?
+4. Among a thousand loaded nodes, are live ones failed over, and do the 900 that do not vote unseat the controller? The 104 had only three of those.
+5. A gateway that takes no batch for a flood served less on the sixty, in one run during which three hosts began to steal cores. Is it worse when the two builds take turns? One machine showed a gain.
+6. With the speed work that followed the first table, where does the time go?
+7. The last code served less than the first, on machines whose hosts stole twice as much. Is that the hosts or the code? Both builds take turns on the same machines.
+
+[Where the time goes](where-the-time-goes.md) answers 2, 6 and 7, and [the manual](../docs/fleet.md) has the figures for 1, 3 and 4. No check of any load failed.
+All of run A's 120M keys were read back after its faults, and 118M of run B's. The last loader was stopped before it had finished.
+
+### Writes in doubt
+
+| Run | `UNKNOWN` | What the logs and samples show |
+|---|--:|---|
+| A, with 4,096 connections to each gateway | 26 | All at one gateway, which was resending 300 packets a second. No node failed. We suspect one link's retransmissions. |
+| The flood rule, flat out | 64 | Two seconds after the load began, and after a live node was failed over and handed its roles back |
+| The trial of rules | 109 | A node lost 2.8 of four cores as the surge began, and answered in 400 ms. It lost its roles after 2.4 s, which is past the gateways' timeout. |
+| Likewise | 21, 7 | As the loads ended. Most came while the gateways were being replaced. Not traced. |
+| B, loading | 3 | Not traced |
+| B, at 1.5M | 462 | Two nodes that shared partitions were found slow 0.3 s apart, and the doubts came within 2 s. |
+| B, with a zone cut off | 4,609 | A starved node of a second zone was failed over, and the doubts came 2 s later. |
+
+In the last two, some partitions were left with one copy, and so presumably waited for a fill. A rule that keeps a slow node while it holds a partition's second copy might spare the first.
+The loads also gave up requests by their own limit of 30 s, which a surge's backlog and resends can use up: 1,656 attempts were cut off so in A's surge with a kill, and 6,497 in B's.
+
+**Live nodes were failed over** 12 times in A's 16 minutes. Of the nine that we read, eight had lost over a core to their host, and most were silent for only 50 to 100 ms, in a lull or as load began.
+Every node now learns from any two such failovers. B still had 23 in 15 minutes, 17 of them of one node that lost 1.7 cores throughout.
+
+### The rule on floods
+
+A connection that awaited a batch of over 8 KiB was judged a flood, and refused early. Excusing it ended the refusals behind one machine's narrow network. On the sixty it served 3.9M against 5.7M, but three hosts began to steal cores in that very run. So gateways took turns, on the same nodes and for 18 s each.
+
+| Gateways | Served of 6M a second, millions | Refusals, millions |
+|---|--:|--:|
+| a20a9edfd | 4.4, 4.0, 4.4 | 145 to 188 |
+| 6ba20dc51, where no batch is a flood | 2.7, 2.1, 2.7 | 4 to 6 |
+| The same, but a batch that has waited 600 ms is | 3.1, 3.0, 3.0 | 39 to 50 |
+| 6ba20dc51 without that change | 4.5, 4.2 | 118, 190 |
+| The old rule above eight nodes, which we kept | 3.6, 4.3 | 167, 180 |
+
+[The likely reason](bugs/a-batch-was-taken-for-a-flood.md) is that refusing is what lets a batch get past a slow node. **No test on one machine had shown this loss of 40%.**
+
+### The hot event in one partition
+
+`--mix hot` at 1.5M a second, which aims 300,000 at one partition, was served in full at a20a9edfd, with a write p50 of 51 ms and a p99 of 208.
+
+### Marks
+
+An archive that was started under 1.5M a second, with 3 GB of keys, had no mark after 55 s. One that was started at rest had marks a second old, and fell behind as soon as keys were loaded. It began new snapshots 16 s after its first mark.
+It took in about 100 MB a second where a consumer took 195, and used under one core. We took no profile of it, and did not run a standby.
+
+### The thousand
+
+It ran at 229df7d7b, with eight nodes on each of 125 machines of two cores, and 16,384 partitions. Forty-five machines ran `baton bench kv --zipf 0` flat out, with 180 connections to each node in all, and 32 requests in flight on each.
+The nodes' machines were 2% idle and lost 22% to their hosts, and each had about 30 threads waiting for a core.
+
+| | Forming and preloading | 120 s of load, and reading back | Another 60 s, with the controller killed |
+|---|--:|--:|--:|
+| Served a second | | 4.2M | 3.9M |
+| Live nodes failed over | 151 | 10 | 7 |
+| Changes of controller with no fault | 1 | 11 | 2 |
+| `UNKNOWN` | | 10,014 | 24,880 |
+
+- **Both answers are bad.** The 104 kept their controller, and the thousand do not. We cannot say whether that is the 900 or the hosts, which took more than before. New controllers often called their predecessors slow.
+- **The killed controller's partitions waited 29 s.** Its successor came after 4.7 s and declared it down at once, but logged no change of roles before it was replaced, 25 s later. The next one did at once. That is not traced.
+- **Forming was not quiet.** `init` took 70 s, against 25 for v0.4.0, and nodes were called slow 339 times before the load. One machine, whose host took over half, had 102 of all 168 false failovers.
+
+Voters with cores of their own are what is left to try.

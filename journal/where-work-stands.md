@@ -43,7 +43,9 @@ Delete each line when it is done.
 - [The surge](../docs/performance.md#a-surge) misses its p99 through one gateway, and at times on sixty nodes. Its faults, and the rate with no overload, have had no quiet run.
 - [A bare write in doubt](many-links.md#a-bare-write-in-doubt) holds up its connection's healthy partitions.
 - With [the pulse](pulse.md), live nodes are [still failed over](fleet.md#4-the-controller) now and then on separate machines. That a node gives up its roles for a spent quota has been tested only in the simulator. One with 3% of a core left 23 writes in doubt.
-- Not begun: voters with no copies, the drills at sixty nodes, and the runs on [sixty machines](fleet.md#5-the-sixty-not-run) and a thousand nodes.
+- Not begun: voters with no copies, and the drills at sixty nodes.
+- On sixty machines [the slowest nodes and uneven admission](where-the-time-goes.md#what-stands-in-the-way) hold the surge to 2.8M to 5.5M, [writes are left in doubt](fleet.md#writes-in-doubt) when two nodes fail or starve together, and [an archive falls behind](fleet.md#marks) at 1.5M. Their upgrade has not run on the last code.
+- [A thousand nodes](fleet.md#the-thousand) still fail live ones over and change their controller. One successor changed no roles for 25 s, which is not traced.
 - In a large cluster [packets are still the limit](sparse-links.md#what-stands-in-the-way), most of them on the gateways' links. Credit behind a narrow network needs [another run](fleet.md#1-the-pulse).
 - [Healing](fills-in-turn.md) met 2.5 times the disk's limit in two runs of three, at 2 GB a node. Adding a node takes 3.5 to 6.6 times, often with a write p99 of about 100 ms, which is not traced. On five separate machines neither got quicker. Drains have not been timed.
 
