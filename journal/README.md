@@ -66,6 +66,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [promises-under-faults](promises-under-faults.md): Independent checks of the promises on real processes, and what they left out
 - [transactions-at-the-gateway](transactions-at-the-gateway.md): Lanes, order and the choice of a home for transactions across partitions
 - [credit](credit.md): How any number of gateways share a node in a surge
+- [surges-with-faults](surges-with-faults.md): The surge with faults, one gateway's line, and the drills at sixty nodes
 - [many-links](many-links.md): Large writes, crossings and starved nodes in a surge through many gateways
 - [gateway-overload](gateway-overload.md): How a gateway shares itself out in a surge, and when it refuses
 - [early-reads](early-reads.md): How a read starts before the poll for subscriptions has ended, and runs again if it must

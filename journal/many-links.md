@@ -94,7 +94,7 @@ A report now says whether its gateway refuses, and all of a node's links take th
 
 ## A bare write in doubt
 
-It still holds up its connection's healthy partitions. P8 says that it lands before the connection's later commands on each of its partitions, or never, and only its home can say which. Nothing was built.
+It still holds up its connection's healthy partitions. P8 says that it lands before the connection's later commands on each of its partitions, or never, and only its home can say which. Those commands [no longer hold up the rest](bugs/a-write-in-doubt-froze-its-connection.md), but none of these was built.
 
 | Option | Why not yet |
 |---|---|

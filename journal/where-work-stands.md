@@ -21,7 +21,7 @@ Delete each line when it is done.
 - 10,000 new seeds on one commit; a [check of all promises](promises-under-faults.md) at the on-sale's rate, with the standby too, after any change that follows 39c81879. Long pipelines of contended transactions once passed 40 s on starved cores.
 - A direct client whose `WATCH` got `MOVED` can get [null from its next `EXEC`](promises-under-faults.md#again-with-glimpses-eviction-and-surges), if it is very quick. Nothing is applied. [A fix](patches/empty-look-ahead.patch) ends it, but then the load of `TestAReadThatAnOverloadRefusesUsesUpItsOptOut` reaches no overload under `-race`. Since 31314e10 it has reached none in a plain build either, so that test needs replacing first.
 - A new tester for the pulse, the piles, the direct clients' short way, [glimpses](glimpses.md), `LISTEN.AGAIN`, the script cache, and the removal of level 3.
-- Neither tester nor second reader: [tails](bugs/last-writes-dropped-after-a-restart.md); the third of a timeout behind a slow command; waiters in convoys; the beats of 0.8 and 1.2 ms, offers of beats, and links that skip them; credit's divided windows and its rule for stalled disks; the controller that stays among crowded peers; giving up roles for a spent quota; the scan's wait for all shared loans. Fills in turn, the lone node's witness and the table of ids have only been read, and the tests of fills were not seen to fail.
+- Neither tester nor second reader: [tails](bugs/last-writes-dropped-after-a-restart.md); the third of a timeout behind a slow command; waiters in convoys; the beats of 0.8 and 1.2 ms, offers of beats, and links that skip them; the scan's wait for all shared loans. Fills in turn, the lone node's witness and the table of ids have only been read, and the tests of fills were not seen to fail.
 - [A load for caches and pops](patches/caches-and-pops-load.patch) found two stale caches. Run it again with the check of promises.
 - [Wider than their causes](bugs/tests-that-were-eased.md#a-third-reading): `check/turns.go`, `check/outages.go`, and the excuses for a recovery and a slow disk. No seed runs a gateway's general way without beats.
 - `e2e/testdata/format-5.zip` has one node, and so no shared loan, tail or standby. `packaging/baton.pgo` predates the short ways, but [a new one gained nothing](cost-of-links.md#what-did-not-pay).
@@ -40,13 +40,13 @@ Delete each line when it is done.
 ## Surges and large clusters
 
 - [A surge through many links](many-links.md) still leaves writes in doubt on nodes that get about a twentieth of a core, and dozens of large ones through 64 gateways if the disks stall as it begins. At level 4 the floors of heavy requests and crossings add up over gateways. Whether dividing them slows crossings needs a quiet run. Deferral is not begun.
-- [The surge](../docs/performance.md#a-surge) misses its p99 through one gateway, and at times on sixty nodes. Its faults, and the rate with no overload, have had no quiet run.
-- [A bare write in doubt](many-links.md#a-bare-write-in-doubt) holds up its connection's healthy partitions.
+- [The surge](surges-with-faults.md#the-surge) leaves about a thousand writes in doubt through 64 gateways if a node gets five times slower, and a few behind a slow link. Neither is traced. It misses its share through one gateway, and its p99 with most faults through 64. The rate with no overload has had no run.
+- [A bare write in doubt](many-links.md#a-bare-write-in-doubt) still has its connection refused on its healthy partitions.
 - With [the pulse](pulse.md), live nodes are [still failed over](fleet.md#4-the-controller) now and then on separate machines. That a node gives up its roles for a spent quota has been tested only in the simulator. One with 3% of a core left 23 writes in doubt.
-- Not begun: voters with no copies, and the drills at sixty nodes.
+- At sixty nodes, [`churn` has no result](surges-with-faults.md#large-clusters) at full length, and `laggards` has one run. Of ten seeds on 105 starved nodes, two failed a live one over. Voters with no copies are not begun.
 - On sixty machines [the slowest nodes and uneven admission](where-the-time-goes.md#what-stands-in-the-way) hold the surge to 2.8M to 5.5M, [writes are left in doubt](fleet.md#writes-in-doubt) when two nodes fail or starve together, and [an archive falls behind](fleet.md#marks) at 1.5M. Their upgrade has not run on the last code.
 - [A thousand nodes](fleet.md#the-thousand) still fail live ones over and change their controller. One successor changed no roles for 25 s, which is not traced.
-- In a large cluster [packets are still the limit](sparse-links.md#what-stands-in-the-way), most of them on the gateways' links. Credit behind a narrow network needs [another run](fleet.md#1-the-pulse).
+- In a large cluster [packets are still the limit](sparse-links.md#what-stands-in-the-way), most of them on the gateways' links. Behind a narrow network [batches are still refused](bugs/a-batch-was-taken-for-a-flood.md) in a cluster of over eight nodes.
 - [Healing](fills-in-turn.md) met 2.5 times the disk's limit in two runs of three, at 2 GB a node. Adding a node takes 3.5 to 6.6 times, often with a write p99 of about 100 ms, which is not traced. On five separate machines neither got quicker. Drains have not been timed.
 
 ## Ground
