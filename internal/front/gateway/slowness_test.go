@@ -118,6 +118,38 @@ func TestABurstOfLargePopsIsRefusedBeforeItLeavesAWriteInDoubt(t *testing.T) {
 	}
 }
 
+// A crowd waits for large values, so the last start late (journal/bugs/a-late-read-was-refused-as-a-write.md).
+func TestALateTransactionIsRefusedOnlyIfItCouldEndInDoubt(t *testing.T) {
+	for name, test := range map[string]struct {
+		commands []string
+		refused  bool
+	}{
+		"reads":                {inMulti("GET q", "GET {q}n"), false},
+		"reads across slots":   {inMulti("GET q", "GET other"), false},
+		"a read and a write":   {inMulti("GET q", "INCR {q}n"), true},
+		"a read and a message": {inMulti("GET q", "SPUBLISH {q}news x"), true},
+		"a watch and a read":   {append([]string{"WATCH {q}n"}, inMulti("GET q")...), true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, gateway.Config{})
+			w.dialThroughNarrowLinks(300).says("SET q "+strings.Repeat("x", 100<<10), "+OK").send(test.commands...).lastOf(len(test.commands))
+			var crowd []*conn
+			for range 100 {
+				crowd = append(crowd, w.dial())
+			}
+			for _, c := range crowd {
+				c.send(test.commands...)
+			}
+			for _, c := range crowd {
+				c.lastOf(len(test.commands))
+			}
+			if refused := w.Stats().Overloaded; (refused > 0) != test.refused {
+				t.Errorf("%d were refused", refused)
+			}
+		})
+	}
+}
+
 // Its links fail shortly before the timeout. After one refused dial, it has nothing to do but wait for the next.
 func TestAGatewayThatIsOnlyIdleAnswersAtItsTimeout(t *testing.T) {
 	w := newWorld(t, gateway.Config{})

@@ -33,9 +33,11 @@ func (c *client) isLate(due host.Instant) bool {
 	return due.Sub(c.worker.Now) < c.account.Nodes.Timeout-c.worker.AnswerTime()
 }
 
-// startsTooLate reports whether a write might well be unanswered at its timeout.
+// startsTooLate reports whether a write might well be unanswered at its timeout. A transaction that only reads is
+// never in doubt, so it gets all its time.
 func (c *client) startsTooLate(q *queue.Queue, win *admit.Window, st *step) bool {
-	return (st.spec.Write || st.spec.Name == "exec") && c.dueIn(q).Sub(c.worker.Now) < q.TimeNeeded(win)
+	changes := c.mayWrite(st) || c.multi.Open() && c.multi.request.MayPublish
+	return changes && c.dueIn(q).Sub(c.worker.Now) < q.TimeNeeded(win)
 }
 
 // soundsBacklog reports whether to read ahead, so that fallsBehind will know how much the client has sent.
