@@ -6,4 +6,9 @@
 
 **Cause.** A late write is refused only where a crowd has waited. From eight links on, a worker [multiplies its own line](../many-links.md) by the node's count of links. The cluster had four links to each node. But a node counted a link for 5 s after its last report, even once it had closed, so resets and a restart had doubled the count. The checker is right: there was no overload.
 
-**Not fixed.** A node should forget a link when it closes.
+**Fix.** A node forgets a link when it closes. That also mends the shares of the least windows, which the same count divides.
+
+**Test.** In `TestClosedLinksMakeNoCrowdOfAFewClients`, 6 of 24 writes were refused after six resets, and none without them.
+
+**What is left.** A link whose end the node does not see, as when a gateway loses power, still counts for 5 s. So the same refusal can follow, and the checker would report it. A shorter memory would undercount the slow links of a real overload.
+Simulated runs with two gateways used to reach the rules for many links by this mistake, and now seldom do. `many_gateways_test.go` covers those.

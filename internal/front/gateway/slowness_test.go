@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -196,4 +197,37 @@ func TestAStarvedGatewayIsNotReady(t *testing.T) {
 		t.Error("it is not ready once it runs again")
 	}
 	w.audit(got)
+}
+
+// A worker takes the node's other links to have as many clients in line (journal/bugs/closed-links-made-a-crowd.md).
+func TestClosedLinksMakeNoCrowdOfAFewClients(t *testing.T) {
+	for _, resets := range []int{0, 6} {
+		t.Run(fmt.Sprint(resets, " resets"), func(t *testing.T) {
+			w := newWorld(t, gateway.Config{Workers: 2})
+			c := w.dial().says("SET q "+strings.Repeat("x", 500<<10), "+OK")
+			work := inMulti("GET q", "INCR {q}n")
+			for range 16 {
+				c.send(work...).lastOf(len(work))
+			}
+			for range resets {
+				w.front.Process().ResetConnections(1)
+				w.pass(500 * ms)
+				for range 2 { // it is heavy, so each worker's link reports
+					w.dial().send(work...).lastOf(len(work))
+				}
+			}
+			few := []*conn{w.dialThroughNarrowLinks(240)}
+			for range 23 {
+				few = append(few, w.dial())
+			}
+			for _, c := range few {
+				c.send(work...)
+			}
+			for _, c := range few {
+				if reply := c.lastOf(len(work)); reply.Text != "" {
+					t.Errorf("one got %.60s", reply)
+				}
+			}
+		})
+	}
 }

@@ -10,7 +10,7 @@ import (
 // answers with a Room. A gateway sizes its windows by that, and no write's safety rests on it.
 
 const (
-	// LinkMemory is for how long a link that has reported counts among its node's.
+	// LinkMemory is for how long a link that has reported counts among its node's, unless it closes.
 	LinkMemory = 5 * time.Second
 	// MaxLoad bounds each number of a Load, so that no sum overflows.
 	MaxLoad = 1 << 40

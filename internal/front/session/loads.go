@@ -42,6 +42,14 @@ func (l *loads) note(link uint64, load once.Load, now host.Instant) once.Room {
 	return once.Room{Load: l.sum, Links: len(l.byLink)}
 }
 
+// forget is given a link that has closed. Gateways would take it for a busy one, and a few waiting clients for a crowd.
+// Its load leaves the sum when that is next worked out.
+func (l *loads) forget(link uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.byLink, link)
+}
+
 func (l *loads) addUp(now host.Instant) {
 	l.sum, l.summedAt = once.Load{}, now
 	for link, r := range l.byLink {
@@ -62,6 +70,7 @@ func (s *session) onceLoad(args [][]byte) bool {
 		s.Out.Error("ERR that is no report of a link's load")
 		return true
 	}
+	s.hasLoad = true
 	room := s.srv.loads.note(s.Client.ID, load, s.Request.Now)
 	room.Saving = s.Env.SaveTime()
 	s.Out.Simple(room.String())
