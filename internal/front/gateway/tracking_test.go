@@ -113,7 +113,7 @@ func TestOptInAndOptOutCoverOneCommandOrTransaction(t *testing.T) {
 
 // Otherwise a later read, which the client caches, would not be tracked.
 func TestAReadThatAnOverloadRefusesUsesUpItsOptOut(t *testing.T) {
-	const clients, batches = 64, 200
+	const clients, batches = 64, 1000 // a shorter input is a batch, and only waits
 	w := newWorld(t, gateway.Config{RefuseAfter: 4 * ms})
 	var conns []*conn
 	for range clients {
