@@ -19,7 +19,6 @@ Delete each line when it is done.
 ## Checks that are owed
 
 - 10,000 new seeds on one commit; a [check of all promises](promises-under-faults.md) at the on-sale's rate, with the standby too, after any change that follows 39c81879. Long pipelines of contended transactions once passed 40 s on starved cores.
-- A direct client whose `WATCH` got `MOVED` can get [null from its next `EXEC`](promises-under-faults.md#again-with-glimpses-eviction-and-surges), if it is very quick. Nothing is applied. [A fix](patches/empty-look-ahead.patch) ends it, but then the load of `TestAReadThatAnOverloadRefusesUsesUpItsOptOut` reaches no overload under `-race`. Since 31314e10 it has reached none in a plain build either, so that test needs replacing first.
 - A new tester for the pulse, the piles, the direct clients' short way, [glimpses](glimpses.md), `LISTEN.AGAIN`, the script cache, and the removal of level 3.
 - Neither tester nor second reader: [tails](bugs/last-writes-dropped-after-a-restart.md); the third of a timeout behind a slow command; waiters in convoys; the beats of 0.8 and 1.2 ms, offers of beats, and links that skip them; the scan's wait for all shared loans. Fills in turn, the lone node's witness and the table of ids have only been read, and the tests of fills were not seen to fail.
 - [A load for caches and pops](patches/caches-and-pops-load.patch) found two stale caches. Run it again with the check of promises.

@@ -151,6 +151,21 @@ func TestSocketDeliversEveryByteHoweverItIsReadAndTaken(t *testing.T) {
 	}
 }
 
+func TestALookAheadThatFindsNothingLeavesNothingUnread(t *testing.T) {
+	w, h, l := simulated(t, 1)
+	port, client := must(h.Listen("m:1")), w.NewMachine("client").Boot()
+	client.Go(func() { must(client.Dial("m:1", time.Second)) })
+	conn, unread := must(port.Accept()), true
+	l.Do(func() {
+		s := must(l.NewTask(func() {}).Attach(conn))
+		s.ReadAhead()
+		unread = s.Unread()
+	})
+	if must(0, w.Run(time.Second)); unread {
+		t.Error("it has unread input")
+	}
+}
+
 func TestALentSocketLosesNoEvent(t *testing.T) {
 	for seed := range uint64(20) {
 		w, h, l := simulated(t, seed)
