@@ -211,7 +211,7 @@ Outages, delays and memory:
   Consumers get them only if they ask. The text of `CROSSSLOT` now points to them.
 - **[`baton import`](../docs/moving-in.md)** copies a Redis or Valkey into a cluster, from RDB files or while it runs, and `baton follow --redis` keeps a way back.
   `DUMP` now gives Redis's payloads, of up to 512 MiB. `RESTORE` takes those as well as the ones that 679f921 gave, but 679f921 cannot read the new ones.
-- **[Tagged requests](../internal/front/once/README.md)** let any client send a write again without its taking effect twice.
+- **Tagged requests** let any client send a write again without its taking effect twice.
 - **[Blocking pops](../docs/blocking.md)** on lists and sorted sets. Through a gateway, a failover costs a waiter neither its place nor its element.
 - **[Publish and subscribe](../docs/pubsub.md),** plain, by pattern and sharded, and **key events** on Redis's channels. Through a gateway, a subscriber misses nothing in a failover.
   `CONFIG GET notify-keyspace-events` now gives `AKE`.

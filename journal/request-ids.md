@@ -4,7 +4,7 @@ A client that resends after a broken connection may run a write twice. Through o
 
 ## The rules
 
-A first sketch let a write create its id. A model showed that an id which had been forgotten then looks new, and its write runs again. The [rules that we built](../internal/front/once/README.md) come from that model,
+A first sketch let a write create its id. A model showed that an id which had been forgotten then looks new, and its write runs again. The rules that we built come from that model,
 which has a counterexample for each one taken away. These were the surprises:
 
 - **Failures must be logged too.** If an `OOM` or a failed `SET NX` uses no number, a late original can run after its client was told that it failed. So a write that changes nothing now costs a sync.

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,12 +14,30 @@ import (
 	"example.com/baton/internal/front/auth"
 )
 
-func newLog(t *testing.T) (*Log, *strings.Builder) {
+// transcript is a log's text, to which its timers write too.
+type transcript struct {
+	mu   sync.Mutex
+	text strings.Builder
+}
+
+func (t *transcript) Write(p []byte) (int, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.text.Write(p)
+}
+
+func (t *transcript) String() string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.text.String()
+}
+
+func newLog(t *testing.T) (*Log, *transcript) {
 	users, err := auth.ParseUsers("shop data a\nops all b")
 	if err != nil {
 		t.Fatal(err)
 	}
-	text := new(strings.Builder)
+	text := new(transcript)
 	to := slog.New(slog.NewTextHandler(text, nil))
 	return New(func() auth.Users { return users }, to, to), text
 }

@@ -31,6 +31,9 @@ func Compare(args []string, baton, valkey Reply) error {
 	if canonical(name, baton).String() == canonical(name, valkey).String() || closeInTime(name, baton, valkey) {
 		return nil
 	}
+	if name == "object" && valkey.Kind == ':' && strings.Contains(baton.Text, "idle time not tracked") {
+		return nil // only caches note uses, as docs/commands.md says
+	}
 	if name == "getex" && strings.HasPrefix(valkey.Text, "ERR") && (baton.Kind == '_' || strings.HasPrefix(baton.Text, "WRONGTYPE")) {
 		return nil // Valkey checks the time before the key, and Redis after
 	}
@@ -50,13 +53,14 @@ func closeInTime(name string, a, b Reply) bool {
 	return slack > 0 && a.Kind == ':' && b.Kind == ':' && x > 0 && y > 0 && max(x-y, y-x) <= slack
 }
 
-// rewording turns Valkey's errors back into Redis 7.2's.
+// rewording turns Valkey's errors into Baton's, which are mostly Redis 7.2's.
 var rewording = strings.NewReplacer(
 	"calling command from", "calling Redis command from",
 	"for this call", "for this redis lib call",
 	"Command arguments must", "Lua redis lib command arguments must",
 	"This Valkey command", "This Redis command",
 	"Unknown command called", "Unknown Redis command called",
+	"Please note that when switching between policies at runtime LRU and LFU data will take some time to adjust.", "See baton limit --evict.",
 	"a key cannot be copied to another database", "DB index is out of range", // Valkey is started with only one
 )
 
@@ -87,6 +91,10 @@ func canonical(name string, r Reply) Reply {
 		r.Parts = []Reply{r.Parts[0], sorted(r.Parts[1], 2)}
 	case "srandmember", "hrandfield", "zrandmember", "dump", "memory":
 		return shape(r)
+	case "object":
+		if r.Kind == '$' { // the two hold values in different ways
+			return shape(r)
+		}
 	}
 	return r
 }
