@@ -71,7 +71,7 @@ A gateway of one core, under 1,000 pipelines, is itself the limit, so its client
 
 - **Over half of the turns were cut short,** by a write that waited a moment for its client's read. The client then went to the back of the line with its old input, while new input came in ahead of it. It now goes on with the rest of its turn, if it is back within a period.
 - **Turns are shorter while the gateway refuses:** the line goes round in 1.25 periods.
-- **That served less, which we had not foreseen.** A client in line was read at each packet, to look for subscriptions, until 16 KiB waited. Reads were 18% of the core, and shorter waits kept more clients under that size. A flood is now read only at its turn, so a subscription in it may be passed.
+- **That served less, which we had not foreseen.** A client in line was read at each packet, to look for subscriptions, until 16 KiB waited. Reads were 18% of the core, and shorter waits kept more clients under that size. We then read a flood only at its turn, and took that back: a read could pass a subscription in it, which hangs a Celery caller. The figures here were taken with it.
 
 | Three runs each, two at a time on one machine | Served, over the capacity | p99, s |
 |---|--:|--:|

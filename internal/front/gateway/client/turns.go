@@ -176,11 +176,9 @@ func (c *client) staysInLine() bool {
 }
 
 // readsAtItsTurn reports that a client has no reason to read before then. With less input it has one: a subscription may
-// come, which other clients' reads must follow (unconfirmed.go). That is not kept up for a flood, whose every packet
-// would cost a read.
+// come, which other clients' reads must follow (unconfirmed.go).
 func (c *client) readsAtItsTurn() bool {
-	t := &c.worker.turns
-	return c.waiting.Line == &t.Line && (len(c.Socket.Input()) >= readAheadBytes || t.Floods(&c.waiting)) && !c.changes.underWay()
+	return c.waiting.Line == &c.worker.turns.Line && len(c.Socket.Input()) >= readAheadBytes && !c.changes.underWay()
 }
 
 func (c *client) takeTurn() {
