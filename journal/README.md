@@ -206,6 +206,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [figures-of-fleets-at-level-4](figures-of-fleets-at-level-4.md): Sixty machines and a thousand nodes with v0.4.0
 - [figures-of-earlier-fleets](figures-of-earlier-fleets.md): Sixty machines and a thousand nodes before format level 4, and nine beside Valkey
 - [figures-up-to-1b2439f8](figures-up-to-1b2439f8.md): Those of the second and third, with the comparisons with Valkey
+- [figures-of-v0.5](figures-of-v0.5.md): How the fifth release's vary from host to host
 - [figures-of-v0.4](figures-of-v0.4.md): Those of the fourth
 - [figures-before-fe426946](figures-before-fe426946.md): Those taken on the way to the fourth
 - [cost-of-level-4](cost-of-level-4.md): What the redesigns of v0.4.0 cost the on-sale together

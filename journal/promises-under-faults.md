@@ -82,7 +82,7 @@ A third tester (a model) who had written none of the code ran these on twelve co
 No write was lost, torn or doubled, and no refused one took effect. The checks of reads, patterns, eviction and surges each failed when the load forged a reply.
 
 - **Closed subscribers.** The one of 40 was [a bug](bugs/a-failed-subscribe-closed-its-subscriber.md), which 39c81879 fixes. The other left no line in the gateway's log, so it was not that. By reading, it had dropped all its channels in the second before the outage, and so counted as a new subscriber, as P8 allows. The record cannot confirm this.
-- **The null `EXEC`** was reported as a lost write, since the checker takes null for success where it sent no `WATCH`. Null says that nothing was applied. The checker's clients keep a direct connection after a `WATCH` got `MOVED`, and a node should then forget that watch. A look ahead that found nothing left an empty block, which passed for input, so the node forgot it one turn late. A client on the node's core was quicker in 37 of 258 tries with no fault, and in 57 of 274 at v0.4.1. The first guesses, a move between the `WATCH` and its read, and the new short way of transactions, were wrong.
+- **The null `EXEC`** was reported as a lost write, since the checker takes null for success where it sent no `WATCH`. Null says that nothing was applied. The checker's clients keep a direct connection after a `WATCH` got `MOVED`, and a node should then forget that watch. A look ahead that found nothing left an empty block, which passed for input, so the node forgot it one turn late. A client on the node's core was quicker in 37 of 258 tries with no fault, and in 57 of 274 at v0.4.1. [It is fixed](bugs/null-after-a-redirected-watch.md). The first guesses, a move between the `WATCH` and its read, and the new short way of transactions, were wrong.
 - Three runs that looked for more such nulls got only idle cores of a full machine. They missed the limits of 5 s, two never became healthy and so compared no keys, and none had a null.
 
 **The earlier losses,** at 0e7a5a93. The scripts held for large pages, a stored reply that is not RESP, unknown scripts, a full disk under a named consumer, a very large pipeline, pops in a crash, two old disks and a cold archive. New tries held too:

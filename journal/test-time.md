@@ -11,7 +11,7 @@ A whole run took 27 to 38 minutes on 32 cores, mostly to build the same things a
 | The gateway's and the simulator's tests were one job each, on four cores. | They need no quiet cores, so they run beside the linter, one process for each test. |
 | The planted bugs' controls began only after the last search, and at most 17 bugs were tried at once, so most cores stood idle for six minutes. | Each catch is controlled at once, and there is a bug for each core. |
 
-The changes were not timed apart.
+The last change took the planted bugs from 1,092 s to about 460, and a whole run from 34 minutes to 26. The others were not timed apart.
 
 **Wrong guess.** Eight shards of about 60 gateway tests each seemed enough. Tests that share one race detector slow each other, since it clears shadow memory for the whole process: one test took 39 s alone, and had not ended after 8 minutes in its shard.
 

@@ -19,18 +19,18 @@ Delete each line when it is done.
 ## Checks that are owed
 
 - 10,000 new seeds on one commit; a [check of all promises](promises-under-faults.md) at the on-sale's rate, with the standby too, after any change that follows 39c81879. Long pipelines of contended transactions once passed 40 s on starved cores.
-- A new tester for the pulse, the piles, the direct clients' short way, [glimpses](glimpses.md), `LISTEN.AGAIN`, the script cache, and the removal of level 3.
-- Neither tester nor second reader: [tails](bugs/last-writes-dropped-after-a-restart.md); the third of a timeout behind a slow command; waiters in convoys; the beats of 0.8 and 1.2 ms, offers of beats, and links that skip them; the scan's wait for all shared loans. Fills in turn, the lone node's witness and the table of ids have only been read, and the tests of fills were not seen to fail.
+- A new tester for the pulse, the piles, the script cache, and the removal of level 3.
+- No tester aimed at them, and some have had one reading: the fixes for closed links, late reads, an empty look ahead and eviction; [tails](bugs/last-writes-dropped-after-a-restart.md); the third of a timeout behind a slow command; waiters in convoys; the beats of 0.8 and 1.2 ms, offers of beats, and links that skip them; the scan's wait for all shared loans. Fills in turn, the lone node's witness and the table of ids have only been read, and the tests of fills were not seen to fail.
 - [A load for caches and pops](patches/caches-and-pops-load.patch) found two stale caches. Run it again with the check of promises.
 - [Wider than their causes](bugs/tests-that-were-eased.md#a-third-reading): `check/turns.go`, `check/outages.go`, and the excuses for a recovery and a slow disk. No seed runs a gateway's general way without beats.
 - `e2e/testdata/format-5.zip` has one node, and so no shared loan, tail or standby. `packaging/baton.pgo` predates the short ways, but [a new one gained nothing](cost-of-links.md#what-did-not-pay).
 
 ## Speed
 
-[The figures](../docs/performance.md#the-on-sale) meet the targets for single commands and failover, and miss the others. A lone client's write, the open-loop rate within 10 ms, and the first version need quiet runs on the last commit.
+[The figures](../docs/performance.md#the-on-sale) meet the targets for the open loop, a lone write and failover, and miss the others. They [vary by host](figures-of-v0.5.md).
 
 - Instructions have fallen to 0.55 on nodes and about 0.6 in the gateway, but time much less. [One core of six stays idle](where-the-time-goes-on-six-cores.md), which needs a run on a kernel that does not pack threads, and with single commands the kernel has 81% of the gateway's time. [The short way](short-way.md), [the gateway's](gateway-short-way.md), [piles](piles.md), [beats](beats.md) and [early reads](early-reads.md) have the profiles.
-- [One node on eight cores](one-machine.md) serves 1.6 times what v0.4.1 did, against an aim of 2, and 1.2 times once anything has published. It waits for its disk. That rule has had no tester. [Direct pipelines and the nodes' instructions](stalls.md) miss their aims too.
+- [One node on eight cores](one-machine.md) serves 1.6 times what v0.4.1 did, against an aim of 2, and 1.2 times once anything has published. It waits for its disk. [Direct pipelines and the nodes' instructions](stalls.md) miss their aims too.
 - Not begun: bytes on disk; one link for a gateway.
 - [Two patches](where-the-time-goes-on-six-cores.md#two-designs-that-were-built-and-not-kept) for threads that wait for cores need ten or more quiet runs each, with write p99 at a fixed rate.
 - Stalls of 0.2 to 0.5 s when load begins are not traced.
@@ -50,7 +50,7 @@ Delete each line when it is done.
 
 ## Ground
 
-- CI takes about 33 minutes, against an aim of 18. Its first half waits for the planted bugs, often with most cores idle. It starves beside other work, since Linux shares the cores between sessions before it looks at `nice`; a cgroup with `cpu.idle` does make other work yield. The gateway's tests in one process hold over 14 GB.
+- CI takes about 26 minutes, against an aim of 18. Its first part waits for one gateway test of nine minutes, and the tests on real processes take 15. It starves beside other work, since Linux shares the cores between sessions before it looks at `nice`; a cgroup with `cpu.idle` does make other work yield. The gateway's tests in one process hold over 14 GB.
 - `Copy` has over 300 methods, against an aim of 220. The gateway has no `lane` package.
 
 ## Features
