@@ -92,3 +92,7 @@ No write was lost, torn or doubled, and no refused one took effect. The checks o
 - 120 transactions with unknown or flushed scripts ran whole or not at all (at 39c81879). The first version of this check wrongly expected gateways to share their scripts.
 
 **Not covered:** either full checker at the on-sale's rate, since the independent one had at most 5,200 answers a second. XFS, which this machine cannot mount. Full disks under load, clocks, TLS, backups, recoveries, the standby, and eviction for a node's own room. No metric says how many reads took a glimpse.
+
+## On the last change of code
+
+The same tester's fourteen runs were repeated at b82b4d3a, on 16 cores, and all held: the independent checker with power cuts, a surge and reads across slots; the fault runner, also with sweeps and with v0.4.1; the cases of the known losses; surges, patterns, eviction, caches and pops; and the on-sale with a kill, a freeze and a stalled disk. One more run of the independent checker, with disk faults at four times its usual speed, held over 3.0M changes. The standby was last checked at 065e2152.

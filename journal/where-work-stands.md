@@ -9,7 +9,7 @@ Delete each line when it is done.
 
 ## Failures that can turn CI red
 
-[One simulated seed in 1,600](fresh-seeds.md) failed, each time in a new or rare way, and any change of timing deals the seeds anew. The planted bugs' control runs several hundred. A focused test can also stop catching its planted bug, if it did so by the luck of its timing.
+[Two of 10,720 simulated seeds](fresh-seeds.md#ten-thousand-on-one-commit) fail at b82b4d3a with late answers, and are only partly traced. Each failure has been of a new or rare kind, and any change of timing deals the seeds anew. The planted bugs' control runs several hundred. A focused test can also stop catching its planted bug, if it did so by the luck of its timing.
 
 - A few [scripted tests](bugs/tests-that-held-under-one-seed.md) fail under some other seeds of their worlds.
 - `P8 answered`, if a transaction has [waited over 0.7 s](bugs/a-wait-left-no-time-for-a-failover.md) for its keys when a node is starved. No seed has shown that yet.
@@ -18,7 +18,7 @@ Delete each line when it is done.
 
 ## Checks that are owed
 
-- 10,000 new seeds on one commit; a [check of all promises](promises-under-faults.md) at the on-sale's rate, with the standby too, after any change that follows 39c81879. Long pipelines of contended transactions once passed 40 s on starved cores.
+- 10,000 new seeds with no failure; a [check of all promises](promises-under-faults.md) at the on-sale's rate, with the standby too, after any change that follows b82b4d3a. Long pipelines of contended transactions once passed 40 s on starved cores.
 - A new tester for the pulse, the piles, the script cache, and the removal of level 3.
 - No tester aimed at them, and some have had one reading: the fixes for closed links, late reads, an empty look ahead and eviction; [tails](bugs/last-writes-dropped-after-a-restart.md); the third of a timeout behind a slow command; waiters in convoys; the beats of 0.8 and 1.2 ms, offers of beats, and links that skip them; the scan's wait for all shared loans. Fills in turn, the lone node's witness and the table of ids have only been read, and the tests of fills were not seen to fail.
 - [A load for caches and pops](patches/caches-and-pops-load.patch) found two stale caches. Run it again with the check of promises.
