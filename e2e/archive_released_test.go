@@ -37,7 +37,7 @@ func TestAnArchiveOfEachReleaseIsRestored(t *testing.T) {
 	if *writeArchive != "" {
 		keep(t, keptArchive(filepath.Base(*writeArchive)), makeKeptArchive(t, *writeArchive))
 	}
-	for release, version := range map[string]int{"50838410": 4, "e4f9a9eb": 4} {
+	for release, version := range map[string]int{"50838410": 4, "e4f9a9eb": 4, "4f054195": 5} {
 		dir := unpack(t, succeeds(os.ReadFile(keptArchive(release)))(t))
 		moment := string(succeeds(os.ReadFile(filepath.Join(dir, "moment")))(t))
 		for rounds, flags := range map[int][]string{1: {"--at", moment}, 3: nil} {

@@ -127,14 +127,6 @@ func writeEviction(t *testing.T, c *testcluster.Cluster) {
 	soon(t, "the eviction", func() bool { return conn.Call("DBSIZE").Text == "0" })
 }
 
-func checkEvictions(t *testing.T, c *testcluster.Cluster, rounds int) {
-	o := operate(t, c)
-	o.says(`(?m)^4 .* allkeys-lfu`, "status")
-	if rounds > 1 { // a backup has no history
-		o.says(fmt.Sprintf(`(?s)( evict "page".*){%d}`, rounds), "follow", "--until", "now", "--database", "4", "--accept", "evict")
-	}
-}
-
 // commandsTo returns a func that runs a command, given as words, and prints its reply.
 func commandsTo(t *testing.T, c *testcluster.Cluster) func(string) string {
 	app := appOf(t, c)
@@ -180,7 +172,7 @@ func checkFormatRounds(t *testing.T, c *testcluster.Cluster, version, rounds int
 		checkTransactions(t, c, rounds)
 	}
 	if version >= 5 {
-		checkEvictions(t, c, rounds)
+		operate(t, c).says(`(?m)^4 .* allkeys-lfu`, "status")
 	}
 }
 
@@ -260,6 +252,9 @@ func TestFoldersAndBackupsOfEveryFormatOpen(t *testing.T) {
 			if version >= 4 && len(formatTies(t, wire.Dial(t, opened.Node(0).Addr, 2), partition).Records) < 2 {
 				t.Errorf("format %d: the history of partition %s lacks its transactions", version, partition)
 			}
+		}
+		if version >= 5 { // what is restored has no history
+			operate(t, opened).says(`(?s)( evict "page".*){3}`, "follow", "--until", "now", "--database", "4", "--accept", "evict")
 		}
 		inOrder := func(text string) []printedLine {
 			lines := printedLines(t, text)

@@ -8,7 +8,7 @@ import (
 	"example.com/baton/internal/testing/testcluster"
 )
 
-func TestTheLastReleaseHoldsAForwardedScriptToItsUsersRights(t *testing.T) {
+func TestALevel4ReleaseHoldsAForwardedScriptToItsUsersRights(t *testing.T) {
 	last, this := releases(t)
 	forwardAScript(t, testcluster.Options{Binary: last}, func(n *testcluster.Node) {
 		noError(t, n.Terminate())

@@ -14,9 +14,9 @@ import (
 	"example.com/baton/internal/testing/upgrade"
 )
 
-// The last release runs at level 3 until its own upgrade from the retired one is finished.
+// v0.4.1 runs at level 3 until its own upgrade from the retired one is finished.
 func TestALevel3ClusterOfAnEarlierReleaseIsRefusedWhileItRunsAndOpensOnceStopped(t *testing.T) {
-	for _, release := range []testcluster.Release{testcluster.RetiredRelease, testcluster.LastRelease} {
+	for _, release := range []testcluster.Release{testcluster.RetiredRelease, testcluster.Level4Release} {
 		for _, nodes := range []int{3, 5} {
 			t.Run(fmt.Sprint(release.Name, " on ", nodes), func(t *testing.T) {
 				old, this := succeeds(release.Build())(t), succeeds(testcluster.Build(false, ""))(t)

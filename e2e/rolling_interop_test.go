@@ -21,9 +21,9 @@ import (
 	"example.com/baton/internal/testing/upgrade"
 )
 
-// releases returns the program of the last release, and this one's.
+// releases returns the program of the last release that stops at level 4, and this one's.
 func releases(t *testing.T) (last, this string) {
-	return succeeds(testcluster.LastRelease.Build())(t), succeeds(testcluster.Build(false, ""))(t)
+	return succeeds(testcluster.Level4Release.Build())(t), succeeds(testcluster.Build(false, ""))(t)
 }
 
 // sellThrough starts the cluster's current program on an on-sale through a gateway, with two consumers. The function
@@ -59,7 +59,7 @@ func sellThrough(t *testing.T, c *testcluster.Cluster, g *testcluster.Gateway) (
 	}
 }
 
-func TestAClusterOfTheLastReleaseIsUpgradedUnderLoad(t *testing.T) {
+func TestAClusterOfALevel4ReleaseIsUpgradedUnderLoad(t *testing.T) {
 	last, this := releases(t)
 	if !onOwnLAN(t) {
 		return
@@ -172,7 +172,7 @@ func wantCleanLogs(t *testing.T, c *testcluster.Cluster) {
 	}
 }
 
-func TestTheLastReleaseIsRefusedOnceTheUpgradeIsFinished(t *testing.T) {
+func TestALevel4ReleaseIsRefusedOnceTheUpgradeIsFinished(t *testing.T) {
 	last, this := releases(t)
 	ctx, c := t.Context(), testcluster.New(t, testcluster.Options{Nodes: 3, Partitions: 8, Level: format.Oldest})
 	op, g := operate(t, c), succeeds(c.NewGateway("--timeout", "300ms"))(t)
@@ -224,7 +224,7 @@ func TestTheLastReleaseIsRefusedOnceTheUpgradeIsFinished(t *testing.T) {
 	}
 }
 
-func TestBackupsGoBackToTheLastReleaseUntilTheUpgradeIsFinished(t *testing.T) {
+func TestBackupsGoBackToALevel4ReleaseUntilTheUpgradeIsFinished(t *testing.T) {
 	last, this := releases(t)
 	ctx, c := t.Context(), testcluster.New(t, testcluster.Options{Nodes: 3, Partitions: 8, Binary: last})
 	op, dir := operate(t, c), t.TempDir()

@@ -38,7 +38,7 @@ func TestACrashedClusterOfEachReleaseIsUpgradedThroughKills(t *testing.T) {
 	if *writeCluster != "" {
 		keep(t, clusterArchive(filepath.Base(*writeCluster)), makeClusterArchive(t, *writeCluster))
 	}
-	for _, release := range []string{"679f921", "70cda98", "1b2439f8", "50838410", "e4f9a9eb"} {
+	for _, release := range []string{"679f921", "70cda98", "1b2439f8", "50838410", "e4f9a9eb", "4f054195"} {
 		t.Run(release, func(t *testing.T) { upgradeThroughKills(t, clusterArchive(release)) })
 	}
 }

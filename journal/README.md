@@ -200,7 +200,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [where-the-time-goes](where-the-time-goes.md): Each phase of the on-sale on sixty nodes, beside its limit
 - [large-cluster-outage](large-cluster-outage.md): Why a hundred starved voters elected nobody, and how they take turns
 - [baseline](baseline.md): The first version that ran, 32ba10a, and its figures
-- [earlier-releases](earlier-releases.md): All that each release up to v0.4.1 added and fixed
+- [earlier-releases](earlier-releases.md): All that each release up to v0.5.0 added and fixed
 - [figures-at-679f921](figures-at-679f921.md): All the measured figures of the first release
 - [figures-of-small-clusters](figures-of-small-clusters.md): Four to 104 nodes on separate machines, beside v0.4.1
 - [figures-of-fleets-at-level-4](figures-of-fleets-at-level-4.md): Sixty machines and a thousand nodes with v0.4.0

@@ -1,6 +1,79 @@
-# What the releases up to v0.4.1 changed
+# What the releases up to v0.5.0 changed
 
 These are the full lists, as each release gave them. [The changelog](../CHANGELOG.md) has their upgrade steps.
+
+## v0.5.0 (4f054195)
+
+What is marked "level 5" begins when the upgrade is finished.
+
+### Added
+
+- **[A standby in a second region](../docs/standby.md)** has the data loaded, about a second behind (level 5). `baton standby` feeds it, `baton promote` makes it the primary, and `baton lost` lists the writes that this gave up. Gateways and consumers follow it by `--peer`, or `Peers` in Go. Try it with `baton up --standby`.
+- **[Client-side caching](../docs/gateway.md#client-side-caching)** works through a gateway, in all of Redis's modes, and no failover loses an invalidation (level 5). For the clients that check, Baton reports Redis's version as 7.4.0, not 7.2.4.
+- **[An audit trail](../docs/security.md#the-audit-trail)** logs and counts failed logins, refused commands and operators' commands, and `ACL LOG` works. Status shows who still uses an old password, and stays `healthy` during a rotation.
+- **[A database can be a cache](../docs/databases.md#caches),** with `baton limit N SIZE --evict POLICY` (level 5). It evicts at its limit, and before a node refuses other writes. `OBJECT` works, and `OOM` says whether a node or a database is full.
+- A gateway's [slow log](../docs/monitoring.md#slow-commands) names the replica or disk that held a command up (level 5).
+- `baton gateway --user-timeout celery=50s` gives a user [a longer timeout](../docs/gateway.md#errors), so Celery needs no gateway of its own.
+- `baton gateway --cluster ID` serves only that cluster, even if another has its addresses.
+- There is a [Grafana dashboard](../docs/monitoring.md#alerts), and there are alerts for gateways, databases' limits, a lost zone and the standby.
+- There is a whole [sink to PostgreSQL](../examples/postgres.py), and a recipe for a [waiting room](../docs/recipes.md#run-a-waiting-room).
+- `baton import` reads RDB files from before Redis 2.6, and from release candidates of 5.0 and 7.4.
+- A bucket's credentials are found as AWS's tools find them, and a bucket is followed to its region.
+
+### Faster
+
+- **The [on-sale](../docs/performance.md#the-on-sale) serves about 1.7 times as much through a gateway,** and direct pipelines a little more than before. Plain commands take fewer instructions, and reads start sooner. Under a crowd, requests are gathered for under a millisecond (on nodes, level 5), so at moderate loads the median write is about 1 ms slower.
+- **A lost node's copies come back sooner.** A node fills new copies in turn, the most urgent first. Healing gets at least 64 MiB a second, where it got 16.
+- A lone node serves 1.6 times as much on eight cores, or 1.2 times once it has had a gateway, a message or a new script by `EVAL`.
+- Transactions on two hot keys run by the thousand a second, where a few hundred overloaded them (level 5).
+- A gateway's `SCAN` of few keys takes dozens of round trips, not a thousand.
+- `LREM`, `LINSERT` and `LPOS` are quick on a long list when their element is near the end that they start from.
+- A script that is sent only once is no longer many times slower than a repeated one.
+- A crowd of starting cluster clients no longer stalls a server with `COMMAND`, and busy connections are spread over all of a gateway's workers.
+
+### Changed
+
+- **`MSET`, `DEL`, `UNLINK`, `MGET`, `EXISTS` and `TOUCH` across slots are [always atomic](../docs/transactions.md#bare-commands)** (level 5). Streams can show a pipeline of them as one transaction.
+- **Gateways [share each node's capacity](../docs/gateway.md#overload),** and refuse the rest sooner. A surge through many gateways used to leave writes `UNKNOWN`.
+- A node that [waits up to 1.2 s for a core](../docs/production.md#noticing-failures), or is throttled by its CPU quota for a few seconds, keeps its roles (level 5). So a forwarded command waits 1.8 s of an outage, not 1.
+- A cluster that has [lost a whole zone](../docs/production.md#zones) is not `healthy`, and waits five minutes before it rebuilds, not 10 s.
+- Commands for a partition that stays out get `UNAVAILABLE` at once, and no longer hold up the rest of their connection.
+- A long script whose partition keeps moving is refused after three runs. A starved gateway fails `/readyz`.
+
+### Fixed
+
+Lost data and wrong answers:
+
+- On arm64 kernels with 64 KiB pages, freeing memory erased live keys, and the node could then not start.
+- A partition could restart from [two old disks](../docs/limits.md#old-disks), or be loaded anew by a restore, and lose writes. It now waits, and `baton recover` brings back no refused write (level 5).
+- A node could drop the last writes that two old disks had lost. It now keeps them as [a tail](../docs/production.md#getting-given-up-writes-back), a small file that a power cut can leave too.
+- A gateway's crash lost popped elements. A supervisor on Linux now always starts another gateway, and [keeps the connections that pop](../docs/gateway.md#hiding-a-crash), even without `--hide-crashes`. A crash neither revives nor drops scripts.
+- A gateway closed connections, whose clients then sent their writes again, when it was short of memory, could not keep a large pipeline, or had been stopping for 7 s. It now answers with errors, and a stop gives a busy pipeline 21 s.
+- Keys could expire early after a pause that stopped a node's clock: if their lifetimes came through a gateway, if all nodes then lost power, or if another node restarted twice.
+- One full disk cost a named consumer the changes that other copies had (level 5). After a forced recovery from a damaged copy, consumers now get a snapshot.
+- An archive went on reporting marks whose snapshots could not be read, as in cold storage. It now takes new snapshots.
+- `PUBLISH` counted subscribers that were arriving or leaving (the latter, level 5). `SUBSCRIBE` now takes two round trips to the nodes.
+- In an overload or a gateway's handover, a read could pass a `SUBSCRIBE` to its name, and hang a Celery caller.
+- A `SUBSCRIBE` that timed out in an outage could close a connection that had other subscriptions.
+- After a `WATCH` got `MOVED`, a quick client could get null from an unrelated `EXEC`.
+- After a failover, a transaction across partitions with a `PUBLISH` and a value of over 64 KiB could get a malformed reply.
+
+Access and deleted values:
+
+- After a role change, a user with only `read` could hear past messages (level 5).
+- Guesses at a password of 32 characters or more were never slowed.
+- Deleted values outlasted `history-age` on a full XFS disk. On a full file system that copies on write, a failed snapshot could keep them, or take the next one's place.
+
+Outages and delays:
+
+- A contended transaction across partitions lost its turn in a failover, and could get `UNAVAILABLE` (level 5).
+- A burst of scripts across partitions left writes in doubt on busy machines.
+- A gateway could answer `UNAVAILABLE` for good, if its only seed had no map when it started and then lost power.
+- A node that was short of processor time was refilled and failed over every few seconds. It now stays out for longer each time.
+- In a large cluster whose nodes are all short of cores, the controller no longer resigns for being slow.
+- Scripts from `EVAL` pushed those from `SCRIPT LOAD` out of the cache, and the two gateways of a handover could lack each other's.
+- One user's patterns delayed the messages of another on the same node.
+- Buckets: throttling ended a restore, and is now waited out for five minutes. Versioning slowed each mark, and a failed backup did not clean up on Google's store.
 
 ## v0.4.1 (e4f9a9eb)
 

@@ -54,7 +54,7 @@ Over nine tenths of the errors were on three gateways whose machines were starve
 
 ### Surges
 
-Each offered 6M a second. What was not served was refused by the gateways, or queued in the load and was shed. These runs predate the [fixes for doubt in a surge](../CHANGELOG.md#fixed), which have not run on a fleet.
+Each offered 6M a second. What was not served was refused by the gateways, or queued in the load and was shed. These runs predate the [fixes for doubt in a surge](earlier-releases.md), which have not run on a fleet.
 
 | Surge | Served a second | `UNKNOWN` |
 |---|--:|--:|

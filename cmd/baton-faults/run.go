@@ -80,7 +80,7 @@ The seed repeats the faults, but not the timing of the cluster or the load.`,
 	flags.StringVar(&options.Cluster.Binary, "baton", "", "the program to run (default: build ./cmd/baton)")
 	flags.BoolVar(&options.Cluster.Race, "race", false, "build it with the race detector")
 	flags.StringVar(&options.Cluster.Tags, "tags", "", "build it with these tags")
-	flags.StringVar(&options.Mixed, "mixed", "", "an earlier `release`, such as v0.4.1: each node and gateway changes between it and this one whenever it starts")
+	flags.StringVar(&options.Mixed, "mixed", "", "an earlier `release`, such as v0.5.0: each node and gateway changes between it and this one whenever it starts")
 	flags.BoolVar(&l.Sweeps, "sweeps", false, "list, count and flush the keys amid transactions across slots, in place of publishing messages")
 	flags.Uint64Var(&options.Seed, "seed", 0, "chooses the faults (default: a random one)")
 	flags.StringSliceVar(&kinds, "faults", nil, fmt.Sprintf("kinds of fault to apply (default: all of %v); %v need a program that has them planted, "+

@@ -10,7 +10,7 @@ import (
 )
 
 // nextRelease numbers the release that this source will become.
-const nextRelease = "v0.5.0"
+const nextRelease = "v0.5.1"
 
 // release is set by the linker in a release's build.
 var release string

@@ -23,7 +23,7 @@ const (
 	// Level3 is only found in stored data. Files of formats 1 and 2 count as of it.
 	Level3 Level = 3
 	Level4 Level = 4
-	Level5 Level = 5 // not released yet, so it takes every new format
+	Level5 Level = 5
 
 	Oldest = Level4 // the first at which this release runs
 	Latest = Level5 // that of a new cluster

@@ -19,8 +19,9 @@ type Release struct {
 // The releases from which a running cluster can be upgraded.
 var (
 	OldestRelease = Release{"v0.4.0", format.Level4, "5083841048cc2424ecd2d463369e0c58d4b97f25"}
-	LastRelease   = Release{"v0.4.1", format.Level4, "e4f9a9eb77917caed733a5a85d035210a46b2bc1"}
-	Releases      = []Release{OldestRelease, LastRelease}
+	Level4Release = Release{"v0.4.1", format.Level4, "e4f9a9eb77917caed733a5a85d035210a46b2bc1"} // the last that stops at that level
+	LastRelease   = Release{"v0.5.0", format.Level5, "4f05419599e7a47692bc5651e6b75b931cba20b6"}
+	Releases      = []Release{OldestRelease, Level4Release, LastRelease}
 )
 
 // RetiredRelease is the last whose cluster must be stopped for an upgrade to this one.
