@@ -81,8 +81,11 @@ func (c *Conn) Fill(tally *command.Tally) (heard bool, err error) {
 	return heard, err
 }
 
-// DropInput forgets what has been read.
-func (c *Conn) DropInput() { c.Socket.Take(len(c.Socket.Input())) }
+// DropInput forgets what has been read, and the parser's place in it.
+func (c *Conn) DropInput() {
+	c.Socket.Take(len(c.Socket.Input()))
+	c.Parser.Reset()
+}
 
 // NoInput reports that nothing is waiting, here or in the kernel.
 func (c *Conn) NoInput() bool { return len(c.Socket.Input()) == 0 && !c.Socket.Unread() }

@@ -50,10 +50,11 @@ func (ln *Link) submitLoose(h *once.Header, args [][]byte) {
 	past, _ := once.ParsePast(args[0])
 	req := &across.Request{Copy: c, Proto: h.Proto, Past: past, Wanted: func() bool { return !ln.closed }, Answer: answer}
 	if ln.reader == nil {
-		ln.reader = &track{link: ln, runner: new(runner)}
+		ln.reader = &track{link: ln, runner: ln.newRunner()}
 	}
 	tr := ln.reader
-	tr.copy, tr.firstSlot, tr.header, tr.sentAs, tr.Env, tr.Client = c, slot, *h, h.Verb, x.Env, ln.clientIn(0)
+	tr.copy, tr.firstSlot, tr.header, tr.sentAs, tr.Client = c, slot, *h, h.Verb, ln.clientIn(0)
+	tr.Call.Client = tr.Client
 	if tr.header.Verb = h.Plain(); h.Number == 0 {
 		tr.header.Verb = once.Read
 	}
@@ -89,7 +90,7 @@ func (tr *track) read(req *across.Request, args [][]byte) {
 		j.Failure = errOnlyDatabase0
 	case len(j.Watches) > 0, len(req.Watches) > 0 && (!j.Exec || !j.Mails):
 		j.Failure = command.ErrTextSyntax
-	case len(j.Steps) == 1 && (j.Steps[0].Spec.Scope == command.Sweep || !j.Exec && j.Steps[0].Spec.Publishes()):
+	case len(j.Steps) == 1 && !j.Exec && j.Steps[0].Spec.Publishes():
 		j.Failure = errNotTagged
 	}
 	if req.Client, tr.steps = tr.Client, nil; tr.header.Verb == once.Write {

@@ -74,7 +74,7 @@ func (tr *track) addStep(j *exec.Job, args [][]byte) (why string) {
 		if j.Slot, why = tr.slotOf(spec, args, j.Slot); j.Exec && why != command.ErrTextCrossSlot && why != errElsewhere {
 			st.BadKeys, why = why, ""
 		}
-	case spec.Scope == command.Sweep && !j.Exec && tr.header.Verb != once.Peek && spec.Write == (tr.header.Verb == once.Write):
+	case spec.Scope == command.Sweep && !j.Exec && tr.sentAs != once.Across && tr.header.Verb != once.Peek && spec.Write == (tr.header.Verb == once.Write):
 		tr.Call.NotePart(spec)
 	case spec.Scope == command.Local && !spec.NoScript && !tr.Client.Leaves(args):
 	case spec.Name == "unwatch" && j.Exec, spec.Waits() && !j.Exec:

@@ -56,13 +56,17 @@ func (r *runner) Run() {
 func (r *runner) Retry(j *exec.Job) (done bool) { return r.track.attempt(j) }
 
 func (tr *track) takeRunner() {
-	ln := tr.link
-	r := pop(&ln.idle)
+	r := pop(&tr.link.idle)
 	if r == nil {
-		r = new(runner)
-		r.Init(ln.x.Env, ln.x.Worker, r, ln.client)
+		r = tr.link.newRunner()
 	}
 	tr.runner, r.track = r, tr
+}
+
+func (ln *Link) newRunner() *runner {
+	r := new(runner)
+	r.Init(ln.x.Env, ln.x.Worker, r, ln.client)
+	return r
 }
 
 // rest is called when the runner has gone as far as it can for now. The track gives it up if it has no more use for it.

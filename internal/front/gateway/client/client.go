@@ -72,6 +72,7 @@ type client struct {
 	crossings  []*queue.Crossing // that may not be over, oldest first
 	desk       desk
 	consumer   base.Consumer // nil until it sends CHANGES.CONSUME
+	consuming  bool          // it is busy with a call of that
 	compileErr error
 	upload     upload
 	surveyed   surveyed

@@ -29,11 +29,11 @@ func (c *client) consume(st *step) {
 	}
 	spec := st.spec
 	consumer, reply := c.consumer, &resp.Writer{Proto: c.out.Proto}
-	c.busy, call.Flush = true, func() bool { return c.sendPart(reply) }
+	c.busy, c.consuming, call.Flush = true, true, func() bool { return c.sendPart(reply) }
 	w.Host.Go(func() {
 		consumer.Consume(call, reply)
 		w.Do(func() {
-			if c.busy, c.out.MidReply = false, false; !c.Closed() {
+			if c.busy, c.consuming, c.out.MidReply = false, false, false; !c.Closed() {
 				start := len(c.out.Buf)
 				c.call.NoteReply(spec, reply.Buf)
 				c.out.Raw(reply.Buf)

@@ -181,7 +181,7 @@ func drainTime(timeout time.Duration) time.Duration {
 func (c *client) lingerUntil() host.Instant {
 	latest := max(c.closingSince, c.WroteAt).Add(conn.LingerTime)
 	switch c.lingers = c.lingers || len(c.Socket.Input()) > 0; {
-	case c.consumer != nil && c.busy: // its call is about to be answered
+	case c.consuming: // its call is about to be answered
 		return host.Never
 	case c.ended:
 	case c.state.Rights != 0 && !c.Socket.Delivered():

@@ -56,7 +56,7 @@ func (c *client) invite() {
 	if to := c.worker.Hall.successor.Load(); c.move.to != to {
 		c.leaveShortWay()
 		c.move.to, c.move.invitedAt = to, c.worker.Now
-		if c.consumer != nil && c.busy {
+		if c.consuming {
 			c.consumer.Interrupt()
 		}
 	}

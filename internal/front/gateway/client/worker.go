@@ -134,7 +134,7 @@ func (w *Worker) leaveFormerCluster() {
 		a.Nodes.Enter(w.Hall.Cluster.ID())
 	}
 	for _, c := range w.Hall.Roster.All() {
-		if c.worker == w && c.consumer != nil && c.busy { // its next call joins the new cluster
+		if c.worker == w && c.consuming { // its next call joins the new cluster
 			c.consumer.Interrupt()
 		}
 	}
