@@ -51,7 +51,7 @@ func checkMemory(nodes []admin.Node, init admin.Init) error {
 	held := layOut(limits, init)
 	for i, limit := range limits {
 		if limit > 0 && held[i] > placement.MostRestored(limit) {
-			return fmt.Errorf("%s would hold about %s, and its memory-limit is %s: raise that, or restore onto more nodes",
+			return fmt.Errorf("%s would hold about %s, and its memory-limit is %s: raise that, or use more nodes",
 				nodes[i].Addr, humanize.IBytes(uint64(held[i])), humanize.IBytes(uint64(limit)))
 		}
 	}

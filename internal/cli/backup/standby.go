@@ -5,6 +5,7 @@ package backup
 //	standby.go         finds what each cluster is, and creates or fences one
 //	standby_marks.go   takes the primary's marks
 //	standby_feed.go    ships each, and commits it
+//	standby_round.go   reads the records up to a mark
 //	standby_relay.go   moves records and snapshots from one cluster to the other
 //
 // It keeps nothing that the clusters do not know. So after any failure it looks at both again, and any number may run.
@@ -123,7 +124,7 @@ func (s *shipper) attend(ctx context.Context) error {
 	}
 	peer, err := s.peer.look(ctx)
 	if errors.As(err, new(client.Refusal)) {
-		return s.create(ctx, own)
+		return s.create(ctx)
 	} else if err != nil {
 		return fmt.Errorf("the peer: %w", err)
 	}
@@ -143,7 +144,7 @@ func (s *shipper) attend(ctx context.Context) error {
 	case theirs.Mode == admin.Primary || theirs.Number < ours.Number:
 		return lasting{fmt.Errorf("the peer, cluster %s, is no standby of this primary: %s", peer.Cluster, startAfresh)}
 	case len(peer.Partitions) == 0:
-		return s.create(ctx, own)
+		return s.create(ctx)
 	case peer.Level < own.Level:
 		return lasting{fmt.Errorf("the peer is at format level %d, and the primary at %d: upgrade the standby first", peer.Level, own.Level)}
 	}
@@ -182,11 +183,24 @@ func (s *shipper) fence(ctx context.Context, c *client.Client, former *admin.Sta
 }
 
 // create makes a standby of the peer's nodes, or goes on with that.
-func (s *shipper) create(ctx context.Context, own *admin.Status) error {
+func (s *shipper) create(ctx context.Context) error {
 	peer := s.peer.given
 	nodes, err := awaitNodes(ctx, peer)
 	if err != nil {
 		return fmt.Errorf("the peer: %w", err)
+	}
+	// Shippers may list the nodes in different orders, and must all found the cluster on the same.
+	slices.SortFunc(nodes, func(a, b admin.Node) int { return strings.Compare(a.Name, b.Name) })
+	addrs := make([]string, len(nodes))
+	for i, n := range nodes {
+		addrs[i] = n.Addr
+	}
+	peer = peer.At(addrs...)
+	own, err := s.own.wide.StatusOfAllDatabases(ctx)
+	if err != nil {
+		return err
+	} else if t := client.Count(own); t.Serving < t.Partitions {
+		return fmt.Errorf("the standby is laid out by the sizes of all the primary's partitions: %s", client.Describe(own, nil))
 	}
 	init, err := standbyInit(own, nodes)
 	if err == nil {
@@ -230,8 +244,12 @@ func standbyInit(own *admin.Status, nodes []admin.Node) (admin.Init, error) {
 		Nodes: len(nodes), Partitions: len(own.Partitions), Copies: own.Copies, MinCopies: own.MinCopies, Level: own.Level,
 		History: own.History, SkewMs: skewMs(own),
 	}
-	for _, row := range own.Partitions {
-		init.Bytes = append(init.Bytes, row.MemoryBytes)
+	for _, d := range own.Databases {
+		init.Databases = append(init.Databases, admin.RestoredDatabase{Number: d.Number, MemoryLimit: d.MemoryLimit, Evicts: d.Evicts})
+	}
+	init.Bytes = make([]int64, slices.Max(partitionsOf(own))+1)
+	for _, row := range own.AllPartitions() {
+		init.Bytes[row.ID] = row.MemoryBytes
 	}
 	return init, nil
 }

@@ -14,8 +14,6 @@ const (
 	markEvery = 500 * time.Millisecond
 	// mostMarks bounds those that wait for a standby which is away. Then every other one is dropped.
 	mostMarks = 512
-	// fewRecords is how many a mark may be beyond the standby, to be shipped in place of those before it.
-	fewRecords = 4096
 )
 
 // A mark is one moment of the primary.
@@ -75,13 +73,12 @@ func (q *marks) add(m *mark, status *admin.Status, trouble error) {
 
 var errNoMark = errors.New("no moment of all the primary's partitions can be marked")
 
-// next returns the oldest mark, or a later one that skipsTo accepts, and the primary's latest status. The mark stays until
-// it is dropped.
-func (q *marks) next(ctx context.Context, skipsTo func(*mark) bool) (*mark, *admin.Status, error) {
+// next returns the oldest mark, or else the latest, and the primary's latest status. The mark stays first until it is dropped.
+func (q *marks) next(ctx context.Context, latest bool) (*mark, *admin.Status, error) {
 	for giveUp := time.After(4 * markEvery); ; {
 		q.mu.Lock()
-		for len(q.waiting) > 1 && skipsTo(q.waiting[1]) {
-			q.waiting = q.waiting[1:]
+		if latest {
+			q.waiting = q.waiting[max(len(q.waiting)-1, 0):]
 		}
 		if len(q.waiting) > 0 {
 			defer q.mu.Unlock()
@@ -99,10 +96,20 @@ func (q *marks) next(ctx context.Context, skipsTo func(*mark) bool) (*mark, *adm
 	}
 }
 
-func (q *marks) drop(m *mark) {
+// skip drops the first mark and returns the next, if there is one and it has the same databases.
+func (q *marks) skip() *mark {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.waiting) > 0 && q.waiting[0] == m {
-		q.waiting = q.waiting[1:]
+	if len(q.waiting) < 2 || len(q.waiting[1].places) != len(q.waiting[0].places) {
+		return nil
 	}
+	q.waiting = q.waiting[1:]
+	return q.waiting[0]
+}
+
+// drop removes the first mark.
+func (q *marks) drop() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.waiting = q.waiting[1:]
 }

@@ -22,10 +22,22 @@ type Handler func(admin.Request) (any, error)
 
 // Listen starts a node that wants this password, if it is not empty, and returns its address.
 func Listen(t testing.TB, password string, handle Handler) string {
+	return accept(t, func(conn net.Conn) { Serve(conn, password, handle) })
+}
+
+// Transfer answers BATON BACKUP and BATON LOAD, as a Handler does.
+type Transfer func(args []string) ([]byte, error)
+
+// ListenWithTransfers starts a node that has partitions too.
+func ListenWithTransfers(t testing.TB, handle Handler, transfer Transfer) string {
+	return accept(t, func(conn net.Conn) { serve(conn, "", handle, transfer) })
+}
+
+func accept(t testing.TB, serve func(net.Conn)) string {
 	l := listen(t)
 	go func() {
 		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
-			go Serve(conn, password, handle)
+			go serve(conn)
 		}
 	}()
 	return l.Addr().String()
@@ -45,6 +57,10 @@ func listen(t testing.TB) net.Listener {
 
 // Serve answers one connection. A handler that returns io.EOF hangs up.
 func Serve(conn io.ReadWriteCloser, password string, handle Handler) {
+	serve(conn, password, handle, nil)
+}
+
+func serve(conn io.ReadWriteCloser, password string, handle Handler, transfer Transfer) {
 	defer conn.Close()
 	in, allowed := bufio.NewReader(conn), password == ""
 	for args := read(in); len(args) > 0; args = read(in) {
@@ -62,7 +78,13 @@ func Serve(conn io.ReadWriteCloser, password string, handle Handler) {
 			body, _ := cbor.Marshal(history.Ties{Next: 1})
 			reply = fmt.Sprintf("$%d\r\n%s", len(body), body)
 		case name == "BATON":
-			body, err := answer(last, handle)
+			var body []byte
+			var err error
+			if transfer != nil && args[1] != "ADMIN" {
+				body, err = transfer(args)
+			} else {
+				body, err = answer(last, handle)
+			}
 			if errors.Is(err, io.EOF) {
 				return
 			}
