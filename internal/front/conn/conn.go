@@ -87,8 +87,10 @@ func (c *Conn) DropInput() {
 	c.Parser.Reset()
 }
 
-// NoInput reports that nothing is waiting, here or in the kernel.
-func (c *Conn) NoInput() bool { return len(c.Socket.Input()) == 0 && !c.Socket.Unread() }
+// NoInput reports that nothing is waiting, here or in the kernel, and that no request has partly come.
+func (c *Conn) NoInput() bool {
+	return len(c.Socket.Input()) == 0 && !c.Socket.Unread() && !c.Parser.Skipping()
+}
 
 // LimitRequests gives the parser the limits of a client with these rights.
 func (c *Conn) LimitRequests(rights auth.Rights) {

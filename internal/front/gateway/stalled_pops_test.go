@@ -20,14 +20,14 @@ func TestAClientThatStallsKeepsWhatItHasPopped(t *testing.T) {
 		dial().says("RPUSH {q}f "+value, ":1")
 		quitter := dial().send("LPOP {q}f", "QUIT")
 		former := dial().says("SUBSCRIBE c", "*[…", "UNSUBSCRIBE", "*[…").send("LPOP {q}e")
-		reader := dial().says("DEL {q}d", ":0", "INCR {q}d", ":1").send("GET {q}c")
+		reader := dial().send("GET {q}c")
 		w.pass(70 * time.Second)
 		blocking.expect(`*[$"{q}a" $"vvv…`)
 		plain.expect(`$"vvv…`)
 		former.expect(`$"vvv…`)
 		quitter.expect(`$"vvv…`, "+OK").expectEnd()
 		if _, err := reader.receive(); err == nil {
-			w.t.Error("a client that is owed only a read is kept too")
+			w.t.Error("a client that has only read is kept too")
 		}
 	})
 }

@@ -31,6 +31,9 @@ type ProtocolError string
 
 func (e ProtocolError) Error() string { return "ERR Protocol error: " + string(e) }
 
+// TooLarge is the error for a request that passes the Limits. Skip can find its end.
+type TooLarge struct{ ProtocolError }
+
 // keptArgs is the largest argument list whose memory a Parser keeps between requests.
 const keptArgs = 1024
 
@@ -50,14 +53,15 @@ type Parser struct {
 	// They are offsets, because the caller may move the bytes.
 	checked, missing int
 	needs            int
-	// What Skip has yet to pass: whole arguments, and the rest of one.
+	// What Skip has yet to pass: whole arguments and the rest of one, or the rest of a line.
 	skipArgs, skipBytes int
+	skipsLine           bool
 }
 
 // Parse returns the first request in buf and its length. The arguments are valid until
 // the next call or until buf changes. If n is 0 the request is incomplete: call again
 // with the same bytes and more. An empty request has n > 0 and no arguments, and gets
-// no reply. An error is a ProtocolError.
+// no reply. An error is a ProtocolError, or TooLarge.
 func (p *Parser) Parse(buf []byte) (args [][]byte, n int, err error) {
 	if p.Limits.Args == 0 {
 		p.Limits = Default
@@ -89,7 +93,7 @@ func (p *Parser) Parse(buf []byte) (args [][]byte, n int, err error) {
 	case pos < 0:
 		return nil, 0, ProtocolError("invalid multibulk length")
 	case count > p.Limits.Args:
-		return nil, 0, ProtocolError(p.Limits.refusal + " multibulk length")
+		return nil, 0, TooLarge{ProtocolError(p.Limits.refusal + " multibulk length")}
 	}
 	if n, err = p.scan(buf, pos, count, true); n == 0 {
 		return nil, 0, err
@@ -175,7 +179,7 @@ func (p *Parser) scan(buf []byte, pos, count int, collect bool) (int, error) {
 		case start < 0 || size < 0:
 			return 0, ProtocolError("invalid bulk length")
 		case size > p.Limits.ArgBytes || end+2 > p.Limits.RequestBytes:
-			return 0, ProtocolError(p.Limits.refusal + " bulk length")
+			return 0, TooLarge{ProtocolError(p.Limits.refusal + " bulk length")}
 		}
 		if end+2 > len(buf) {
 			needs = end + 2
@@ -232,7 +236,7 @@ func (p *Parser) parseInline(buf []byte) ([][]byte, int, error) {
 	i := bytes.IndexByte(buf[p.checked:], '\n')
 	if i < 0 {
 		if p.checked, p.needs = len(buf), len(buf)+1; len(buf) == p.Limits.InlineBytes {
-			return nil, 0, ProtocolError("too big inline request")
+			return nil, 0, TooLarge{"too big inline request"}
 		}
 		return nil, 0, nil
 	}

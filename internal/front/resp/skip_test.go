@@ -21,7 +21,8 @@ func TestSkipEndsWhereTheRequestDoesHoweverItArrives(t *testing.T) {
 		w.Strings("PING")
 		input := w.Buf
 		var p resp.Parser
-		if _, n, err := p.Parse(input[:arrived]); n != 0 || err != nil || string(resp.NameOf(input[:arrived])) != "MSET" {
+		_, n, err := p.Parse(input[:arrived])
+		if name, _ := p.Name(input[:arrived]); n != 0 || err != nil || string(name) != "MSET" {
 			t.Fatalf("seed %d: the start of the request is misread", seed)
 		}
 		taken := 0
@@ -38,7 +39,7 @@ func TestSkipEndsWhereTheRequestDoesHoweverItArrives(t *testing.T) {
 }
 
 func TestSkipRefusesBadFraming(t *testing.T) {
-	for _, bad := range []string{"x", "$-1\r\n", "$x"} {
+	for _, bad := range []string{"x", "$-1\r\n", "$x", "$1\r\nab"} {
 		var p resp.Parser
 		if _, _, err := p.Skip([]byte("*2\r\n$1\r\na\r\n" + bad)); err == nil || p.Skipping() {
 			t.Errorf("%q was taken", bad)

@@ -24,7 +24,7 @@ func (c *client) lookout() *pubsub.Lookout {
 
 // extendRun lists the subscriptions in the input as unconfirmed.
 func (c *client) extendRun() {
-	if l := c.lookout(); !c.Closing() && (!c.busy || !pubsub.BlocksView(c.starting)) {
+	if l := c.lookout(); !c.Closing() && !c.Parser.Skipping() && (!c.busy || !pubsub.BlocksView(c.starting)) {
 		c.worker.Hall.unconfirmed.Look(l, c.state, c.Socket)
 	}
 }

@@ -255,14 +255,14 @@ func (c *client) startCommands() (drained bool) {
 			c.leaveLine()
 			return false
 		}
-		if c.isPlain() && c.startPlain() {
+		if c.isPlain() && !c.Parser.Skipping() && c.startPlain() {
 			continue
 		}
 		if c.leaveShortWay(); c.trailing.ends && c.meetsPredecessorsEnd() {
 			continue
 		}
 		if c.Parser.Skipping() {
-			if ended := c.skipUnfinished(); ended {
+			if ended := c.skipOn(); ended {
 				continue
 			}
 			break
@@ -270,14 +270,21 @@ func (c *client) startCommands() (drained bool) {
 		c.parsed = true
 		c.LimitRequests(c.state.Rights)
 		args, size, err := c.Parser.Parse(c.Socket.Input())
+		if size == 0 {
+			args, err = c.Unkept(err, c.state.Rights)
+		}
 		switch {
 		case err != nil:
 			c.hangUp(err.Error())
-		case size == 0 && c.Cutoff.On():
-			c.skipUnfinished()
-			return true
+		case size == 0 && args == nil:
+			return c.Cutoff.On() || c.mayReadOn()
 		case size == 0:
-			return c.mayReadOn()
+			if refused := c.refuseUnkept(args); !refused {
+				return false
+			}
+			if ended := c.skipOn(); !ended {
+				return true
+			}
 		case c.Outstays(size, c.state.Rights):
 			c.hangUp(command.ErrTextNoAuth)
 		case len(args) > 0 && !c.dispatch(args, c.Socket.Input()[:size]):
@@ -349,14 +356,19 @@ func (c *client) finish() {
 	if c.moveIfQuiet(); c.Closed() {
 		return
 	}
-	c.advanceTrail()
+	if !c.Parser.Skipping() || c.Cutoff.On() { // no trail may begin in the middle of a request
+		c.advanceTrail()
+	}
 	c.mindUpload(now)
 	deadline := c.deadline()
 	if now >= deadline {
 		if c.out.Blocked && !c.Closing() {
 			c.worker.Config.Log.Warn("closing a client that does not read its replies", "client", c.state.Addr)
 		}
-		if c.cutOff(); c.Closed() {
+		if refused := c.refuseUnfinished(); !refused {
+			c.cutOff()
+		}
+		if c.Closed() {
 			return
 		}
 		deadline = host.Never
@@ -434,7 +446,7 @@ func (c *client) write(now host.Instant) error {
 	return err
 }
 
-// deadline is when to close the connection, if nothing happens first.
+// deadline is when to close the connection or refuse its unfinished request, if nothing happens first.
 func (c *client) deadline() host.Instant {
 	switch idle := c.worker.Config.IdleTimeout; {
 	case c.Closing() && c.head == nil && c.pop == nil && c.out.Unsent() == 0:

@@ -3,7 +3,6 @@ package client
 import (
 	"example.com/baton/internal/front/conn"
 	"example.com/baton/internal/front/gateway/queue"
-	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
 )
 
@@ -21,6 +20,11 @@ func (c *client) refuseRest(why string) (refuses bool) {
 	return true
 }
 
+// refuseUnfinished is for a client that has passed its deadline. It reports false unless that was for a large request.
+func (c *client) refuseUnfinished() (refused bool) {
+	return !c.out.Blocked && len(c.Socket.Input()) > smallBytes && c.refuseRest("its client has left a large request unfinished")
+}
+
 func (c *client) beginCutoff() {
 	c.trailing.trail.Refuse(c.Socket.Buffered())
 	c.leaveShortWay()
@@ -36,42 +40,39 @@ func (c *client) beginCutoff() {
 
 // skip takes the place of dispatch meanwhile.
 func (c *client) skip(args [][]byte) {
-	c.noteSkipped(args)
-	c.countSkipped()
-}
-
-func (c *client) noteSkipped(args [][]byte) {
 	if ends := c.multi.Skip(c.state, args, new(queue.Watch)); ends {
 		c.multi.reset(c.worker)
 	}
 	c.state.Tracking.Asked = false
-}
-
-func (c *client) countSkipped() {
 	c.Cutoff.Refuse()
 	c.trailing.skipped++
 	c.count(conn.ErrTooLong)
 }
 
-// skipUnfinished is given an incomplete request meanwhile, and drops a long one as it arrives. It reports whether that has ended.
-func (c *client) skipUnfinished() (ended bool) {
-	const longBytes = 16 << 10
-	defer c.Socket.Shrink()
-	input := c.Socket.Input()
-	if !c.Parser.Skipping() {
-		if len(input) < longBytes || c.Parser.Inline() {
-			return false
-		}
+// refuseUnkept answers a request that is to be skipped, or reports false if it has to wait.
+func (c *client) refuseUnkept(standIn [][]byte) (refused bool) {
+	switch {
+	case c.Cutoff.On():
 		c.logSkipped()
-		c.noteSkipped([][]byte{resp.NameOf(input), nil})
+		c.skip(standIn)
+	case c.guardsElements() || c.repeats() && !c.quiet(): // it breaks the trail
+		c.awaitQuiet()
+		return false
+	default:
+		c.sendBundle()
+		start := len(c.out.Buf)
+		c.reject(standIn, conn.ErrTooLarge)
+		c.keepInOrder(start)
+		c.state.Tracking.Asked, c.upload.due = false, 0
 	}
-	n, ended, err := c.Parser.Skip(input)
+	return true
+}
+
+// skipOn drops what has come of that request, and reports whether it has ended.
+func (c *client) skipOn() (ended bool) {
+	ended, err := c.Skip()
 	if err != nil {
 		c.hangUp(err.Error())
-		return false
-	}
-	if c.Socket.Take(n); ended {
-		c.countSkipped()
 	}
 	c.breakFullTrail()
 	return ended
@@ -98,13 +99,13 @@ func (c *client) mindCutoff(now host.Instant) {
 }
 
 func (c *client) answerSkipped() {
-	if c.head != nil || c.pop != nil {
+	if c.head != nil || c.pop != nil || c.Parser.Skipping() { // or its next pipeline could follow with no pause
 		return
 	}
 	if errors := c.Cutoff.Answer(&c.out.Writer, c.out.Unsent()); errors > 0 && !c.out.Blocked {
 		c.task.Post()
 	}
-	if c.out.Unsent() == 0 && c.NoInput() && !c.Parser.Skipping() && !c.multi.Open() && c.drainingSince == 0 {
+	if c.out.Unsent() == 0 && c.NoInput() && !c.multi.Open() && c.drainingSince == 0 {
 		if c.Cutoff.End(); !c.Cutoff.On() {
 			c.trailing.trail.Break() // so that it begins anew
 		}

@@ -81,7 +81,7 @@ func (c *client) successorTakes() bool {
 // unbound reports that nothing but its unanswered commands ties the client to this gateway.
 func (c *client) unbound() bool {
 	ends := c.Closing() || c.ended || c.gone || c.Socket.Ended() || c.leaving()
-	return !ends && !c.multi.Begun() && !c.move.unsettled && !c.repeats() && !c.Cutoff.On() && !c.out.Blocked && c.Socket.Buffered() <= maxMovedBytes
+	return !ends && !c.multi.Begun() && !c.move.unsettled && !c.repeats() && !c.Cutoff.On() && !c.Parser.Skipping() && !c.out.Blocked && c.Socket.Buffered() <= maxMovedBytes
 }
 
 // pausesUntil returns when an invited client next starts commands. It does so now and then, or one that is stuck in an

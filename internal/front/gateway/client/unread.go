@@ -146,15 +146,15 @@ func (c *client) cutOff() {
 	}
 }
 
-// unreadDeadline is when to give up on a client that is not reading its replies. One that is owed the reply to a write
-// has no limit, unless it is stuck in sending a pipeline, and so would never come to read. The time does not run while
+// unreadDeadline is when to give up on a client that is not reading its replies. One that has written could send that
+// again, and so has no limit, unless it is stuck in sending a pipeline, and so would never come to read. The time does not run while
 // a pipeline is still arriving.
 func (c *client) unreadDeadline() host.Instant {
 	due := c.WroteAt.Add(stallTime)
 	if !c.Closing() && c.consumer == nil && !c.state.Subscribed {
 		due = max(due, c.HeardAt.Add(stallTime))
 	}
-	if c.worker.Now < due || c.writeBytes == 0 && !c.Socket.Owes() || c.Socket.Arriving() || c.leaving() || c.consumer != nil || c.state.Subscribed {
+	if c.worker.Now < due || !c.hasWritten || c.Socket.Arriving() || c.leaving() || c.consumer != nil || c.state.Subscribed {
 		return due
 	}
 	return host.Never
