@@ -18,6 +18,8 @@ import (
 const (
 	lookEvery  = 250 * time.Millisecond
 	retryEvery = 50 * time.Millisecond
+	// pingEvery is far below the minute of silence after which a node drops a snapshot that is on its way.
+	pingEvery = time.Second
 	// patience is how long a partition may stay unavailable. It is far above any role change.
 	patience = 30 * time.Second
 	// mostRestarts is how often a job that was being served gets new patience. One that always fails midway must end.
@@ -215,7 +217,9 @@ func (a *actives) try(ctx context.Context, p int, do job) (err error) {
 	if err != nil {
 		return err
 	}
+	stop := conn.KeepAlive(ctx, pingEvery) // a job may replay changes, or wait for a store, for any time between two steps
 	err = do(ctx, conn, p)
+	stop()
 	a.giveBack(addr, conn, err)
 	if err != nil && ctx.Err() != nil {
 		return fmt.Errorf("%w: %s is down", client.ErrUnavailable, row.Active)

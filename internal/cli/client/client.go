@@ -251,6 +251,8 @@ func (c *Conn) Do(ctx context.Context, req admin.Request, result any) error {
 	if err != nil {
 		return err
 	}
+	c.calling.Lock()
+	defer c.calling.Unlock()
 	reply, err := c.conn.Call(ctx, "BATON", "ADMIN", string(body))
 	switch err = explain(err); {
 	case errors.Is(err, ErrTryAgain), errors.As(err, new(Refusal)):

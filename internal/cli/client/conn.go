@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"sync"
+	"time"
 
 	public "example.com/baton/client"
 	"example.com/baton/internal/cluster/admin"
@@ -20,6 +22,7 @@ type Conn struct {
 	conn    *public.Conn
 	addr    string
 	answers int
+	calling sync.Mutex // against KeepAlive
 }
 
 // Dial connects to one node.
@@ -52,6 +55,8 @@ func (c *Client) connect(ctx context.Context, addr string) (*Conn, error) {
 
 // Call returns a command's reply: a string, an int64, a []any or nil. It waits for as long as ctx lasts.
 func (c *Conn) Call(ctx context.Context, args ...any) (any, error) {
+	c.calling.Lock()
+	defer c.calling.Unlock()
 	reply, err := c.conn.Call(ctx, wordsOf(args)...)
 	if err == nil {
 		c.answers++
@@ -69,12 +74,32 @@ func (c *Conn) CallAll(ctx context.Context, commands [][]any) ([]any, error) {
 	for i, args := range commands {
 		all[i] = wordsOf(args)
 	}
+	c.calling.Lock()
+	defer c.calling.Unlock()
 	replies, err := c.conn.CallAll(ctx, all)
 	if err != nil {
 		return nil, transient(c.addr, explain(err))
 	}
 	c.answers++
 	return replies, nil
+}
+
+// KeepAlive pings the node between calls, so that it does not take a caller that has other work for a stalled one.
+func (c *Conn) KeepAlive(ctx context.Context, every time.Duration) (stop func()) {
+	pausing, cancel := context.WithCancel(ctx)
+	var pinging sync.WaitGroup
+	pinging.Go(func() {
+		for Pause(pausing, every) == nil {
+			if c.calling.TryLock() {
+				_, _ = c.conn.Call(ctx, "PING") // the next call meets a failure too
+				c.calling.Unlock()
+			}
+		}
+	})
+	return func() {
+		cancel()
+		pinging.Wait()
+	}
 }
 
 func wordsOf(args []any) []string {

@@ -30,6 +30,8 @@ import (
 //	BATON LOAD p PART bytes   takes the start of a block that is too large for one request
 //	BATON LOAD p NEXT bytes   takes a block, or the rest of one
 //	BATON LOAD p END          installs the snapshot
+//
+// A client that has other work between two steps sends PING meanwhile, or it is taken for stalled.
 type transfer struct {
 	copy   *partition.Copy
 	epoch  record.Epoch // of a backup
@@ -38,7 +40,9 @@ type transfer struct {
 	base   *history.Collector // of a load
 	in     *keeper.Installer
 	parts  []byte
-	usedAt host.Instant
+
+	repliedAt host.Instant
+	finished  bool // by the step that is running
 }
 
 func (t transfer) end() {
@@ -64,7 +68,7 @@ func (t *transfer) sendNext(out *resp.Writer, many bool) error {
 		if more = many && err == nil && size < enoughBytes; more {
 			block = slices.Clone(block)
 		}
-		blocks = append(blocks, block)
+		blocks, t.finished = append(blocks, block), err != nil
 	}
 	if out.Buf = slices.Grow(out.Buf, min(size, 2*enoughBytes)); many {
 		out.Array(len(blocks))
@@ -97,7 +101,7 @@ func (s *Transfers) transferStep(args [][]byte, do func(c *partition.Copy, verb 
 	if c == nil {
 		return done
 	}
-	var confirm func()
+	confirm := func() {}
 	if command.Is(verb, "start") {
 		s.Close()
 		if command.Is(args[1], "backup") {
@@ -111,7 +115,6 @@ func (s *Transfers) transferStep(args [][]byte, do func(c *partition.Copy, verb 
 		}
 		s.transfer.copy = c
 	}
-	s.transfer.usedAt = s.x.Request.Now
 	s.x.Offload(s.x.Host.Go, func(out *resp.Writer) func() {
 		v, err := partition.Verdict{}, errNoTransfer
 		if s.transfer.copy == c {
@@ -126,7 +129,12 @@ func (s *Transfers) transferStep(args [][]byte, do func(c *partition.Copy, verb 
 		case err != nil:
 			out.Error("ERR " + err.Error())
 		default:
-			return confirm
+			return func() {
+				confirm()
+				if s.transfer.repliedAt = s.x.Host.Now(); s.transfer.finished {
+					s.Close()
+				}
+			}
 		}
 		return func() { s.Close() }
 	})
@@ -189,7 +197,7 @@ func (s *Transfers) batonLoad(args [][]byte) bool {
 				t.base = collector
 				s.installOnceComplete(c)
 			}
-			if v.Outcome == partition.Go {
+			if t.finished = !empty; v.Outcome == partition.Go {
 				out.Flag(empty)
 			}
 			return v, nil
@@ -207,7 +215,7 @@ func (s *Transfers) batonLoad(args [][]byte) bool {
 		case command.Is(verb, "end") && t.in != nil:
 			err = t.in.Commit()
 			t.in.Discard()
-			t.in = nil
+			t.in, t.finished = nil, true
 		default:
 			err = errNoTransfer
 		}

@@ -58,12 +58,12 @@ func (s *Transfers) batonBackup(args [][]byte) bool {
 // UnderWay reports whether a snapshot is on its way.
 func (s *Transfers) UnderWay() bool { return s.transfer.copy != nil }
 
-// DropStalled ends one whose client has long been silent, and says when to look again.
-func (s *Transfers) DropStalled(now host.Instant) host.Instant {
+// DropStalled ends one whose client has long been silent, since heardAt and the last reply. It says when to look again.
+func (s *Transfers) DropStalled(now, heardAt host.Instant) host.Instant {
 	if !s.UnderWay() {
 		return host.Never
 	}
-	if due := s.transfer.usedAt.Add(exec.StallTime); now < due {
+	if due := max(s.transfer.repliedAt, heardAt).Add(exec.StallTime); now < due {
 		return due
 	}
 	s.Close()
