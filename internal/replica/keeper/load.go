@@ -21,10 +21,12 @@ import (
 
 // loading is the keeper's state until every copy is loaded. No trim, snapshot or removal runs before then.
 type loading struct {
-	loadMu  rank.Mutex[rank.Connections]
-	sources []*source // that no thread has taken yet, by partition
-	loaded  atomic.Bool
-	readAt  atomic.Int64 // when Load began, or last began a read
+	loadMu    rank.Mutex[rank.Connections]
+	sources   []*source    // that no thread has taken yet
+	reorderAt host.Instant // when to ask again which of them are missed
+	loaded    atomic.Bool
+	onDisk    atomic.Int64 // how many of Load's threads wait for the disk
+	askedAt   atomic.Int64 // when Load last gave the disk work, or ended
 }
 
 // source is what the folder has of one copy.
@@ -34,6 +36,7 @@ type source struct {
 	entries  []frame.Entry
 	snapshot bool
 	harm     harm
+	rank     int // 0 if it is missed, and else 1
 }
 
 // harm is what damage to the files that all copies share has done to one of them.
@@ -90,18 +93,21 @@ func (k *Keeper) findSources(inventory *history.Inventory, found *journal.Found,
 // Loaded reports whether every copy is.
 func (k *Keeper) Loaded() bool { return k.loaded.Load() }
 
-// LoadHangs reports that Load has long read nothing. The node should then fall silent, so that its copies are rebuilt.
+// LoadHangs reports that Load has long waited for the disk and got nothing. The node should then fall silent, so that its
+// copies are rebuilt. Replaying what has been read may take any time.
 func (k *Keeper) LoadHangs() bool {
 	const patience = 10 * time.Second
-	at := host.Instant(k.readAt.Load())
-	return !k.Loaded() && at != 0 && k.Host.Now().Sub(at) > patience
+	return k.onDisk.Load() > 0 && k.Host.Now().Sub(host.Instant(k.askedAt.Load())) > patience
 }
 
-// beforeRead yields the core, so that workers and heartbeats do not wait for a thread that loads.
-func (k *Keeper) beforeRead() {
-	k.readAt.Store(int64(k.Host.Now()))
-	k.Host.Sleep(0)
+// awaitDisk counts a loading thread as waiting for the disk, until it calls done.
+func (k *Keeper) awaitDisk() (done func()) {
+	k.noteDiskWork()
+	k.onDisk.Add(1)
+	return func() { k.onDisk.Add(-1) }
 }
+
+func (k *Keeper) noteDiskWork() { k.askedAt.Store(int64(k.Host.Now())) }
 
 // LoggedMs is the time of the newest record of the copies that are still to be loaded. Call it before Load.
 func (k *Keeper) LoggedMs() (newestMs int64) {
@@ -129,7 +135,6 @@ func (k *Keeper) LoggedMs() (newestMs int64) {
 func (k *Keeper) Load() error {
 	errs, done := make([]error, k.Threads), k.Host.NewSignal()
 	var ended atomic.Int64
-	k.readAt.Store(int64(k.Host.Now()))
 	for i := range errs {
 		k.Host.Go(func() {
 			for s := k.nextSource(); s != nil && errs[i] == nil; s = k.nextSource() {
@@ -142,6 +147,7 @@ func (k *Keeper) Load() error {
 	}
 	done.Wait(host.Forever)
 	err := cmp.Or(errs...)
+	k.noteDiskWork()
 	k.loaded.Store(err == nil)
 	k.upkeep.Notify()
 	return err
@@ -155,16 +161,25 @@ func (k *Keeper) nextSource() *source {
 	if len(k.sources) == 0 {
 		return nil
 	}
-	i := max(0, slices.IndexFunc(k.sources, func(s *source) bool { return s.copy.Missed() }))
-	s := k.sources[i]
-	k.sources = slices.Delete(k.sources, i, i+1)
+	const reorderEvery = 50 * time.Millisecond // asking all copies for each one would take quadratic time
+	if k.Host.Now() >= k.reorderAt {
+		for _, s := range k.sources {
+			if s.rank = 1; s.copy.Missed() {
+				s.rank = 0
+			}
+		}
+		slices.SortFunc(k.sources, func(a, b *source) int { return cmp.Or(a.rank-b.rank, cmp.Compare(a.copy.ID(), b.copy.ID())) })
+		k.reorderAt = k.Host.Now().Add(reorderEvery)
+	}
+	s := k.sources[0]
+	k.sources[0], k.sources = nil, k.sources[1:]
 	return s
 }
 
 // read loads a copy aside.
 func (k *Keeper) read(s *source) (*partition.Copy, error) {
 	c := partition.New(k.Env, s.copy.ID(), k.Host.Now())
-	err := c.Load(readOnce{k.disk, k.beforeRead}, s.pieces, s.entries)
+	err := c.Load(readOnce{k.disk, k}, s.pieces, s.entries)
 	if s.harm == lostEntries && (err == nil || errors.Is(err, blockfile.ErrCorrupt)) {
 		err = blockfile.ReadError(journal.FileName, fmt.Errorf("%w: some of this partition's entries", blockfile.ErrCorrupt))
 	}
@@ -197,6 +212,7 @@ func (k *Keeper) load(s *source) error {
 
 // mark stores that a copy which was loaded aside is damaged. On a full disk its heir is owed that (marks.go).
 func (k *Keeper) mark(damaged, heir *partition.Copy) error {
+	defer k.awaitDisk()()
 	err := k.Snapshot(damaged)
 	if err == nil {
 		err = k.disk.Sync()
@@ -273,23 +289,25 @@ func (k *Keeper) carryDrafts(drafts []history.Draft) error {
 // readOnce is a disk whose files are opened as host.Once.
 type readOnce struct {
 	host.Disk
-	beforeRead func()
+	keeper *Keeper
 }
 
 func (d readOnce) Open(name string, _ host.Mode) (host.File, error) {
+	defer d.keeper.awaitDisk()()
 	f, err := d.Disk.Open(name, host.Once)
 	if err != nil {
 		return nil, err
 	}
-	return yieldingFile{f, d.beforeRead}, nil
+	return yieldingFile{f, d.keeper}, nil
 }
 
 type yieldingFile struct {
 	host.File
-	beforeRead func()
+	keeper *Keeper
 }
 
 func (f yieldingFile) ReadAt(p []byte, offset int64) (int, error) {
-	f.beforeRead()
+	f.keeper.Host.Sleep(0) // so that workers and heartbeats do not wait for a thread that loads
+	defer f.keeper.awaitDisk()()
 	return f.File.ReadAt(p, offset)
 }

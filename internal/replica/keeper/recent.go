@@ -44,7 +44,7 @@ func (k *Keeper) spareForSubscribers(segment history.Segment, cause Cause) (rece
 		return false
 	}
 	if !k.Subscribed() {
-		k.awaitsListeners = k.awaitsListeners && k.Host.Now().Sub(host.Instant(k.readAt.Load())) < returnTime
+		k.awaitsListeners = k.awaitsListeners && k.Host.Now().Sub(host.Instant(k.askedAt.Load())) < returnTime
 		return k.awaitsListeners
 	}
 	now := k.Host.Now()

@@ -48,6 +48,9 @@ func (k *Keeper) snapshot(c *partition.Copy, nextBytes int64, j *scheduler.Job) 
 	defer w.Discard()
 	err = eachBlock(s, j, func(block []byte) error {
 		w.Block(block)
+		if !k.Loaded() {
+			k.noteDiskWork()
+		}
 		k.writing.Add(int64(len(block)))
 		taken += int64(len(block))
 		return w.Err()
