@@ -14,8 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/config"
-	"github.com/aws/smithy-go/logging"
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/encrypt"
@@ -30,6 +28,7 @@ type bucket struct {
 	name, prefix string
 	encryption   encrypt.ServerSide // nil for the bucket's default
 	unsigned     bool
+	credentials  awsCredentials
 }
 
 var errURL = errors.New("give a folder, or a bucket as s3://BUCKET/PATH, which may end with ?sse=s3, ?kms-key=ID or ?unsigned=true")
@@ -44,16 +43,17 @@ func openBucket(dest string, stall time.Duration) (Store, error) {
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || len(endpoint.Path) > 1 {
 		return nil, errors.New("AWS_ENDPOINT_URL must be https://HOST[:PORT], or the same with http")
 	}
-	settings, err := config.LoadDefaultConfig(context.Background(), config.WithLogger(logging.Nop{}))
+	settings, err := readSettings(context.Background())
 	if err != nil {
-		return nil, fmt.Errorf("read the AWS settings: %w", err)
+		return nil, err
 	}
 	transport, err := newTransport(endpoint.Scheme == "https", stall)
 	if err != nil {
 		return nil, err
 	}
 	b.host, b.options = endpoint.Host, minio.Options{Secure: endpoint.Scheme == "https", Transport: wholeReplies{transport}}
-	b.options.Creds = credentials.New(awsCredentials{settings.Credentials})
+	b.credentials.settings.Store(settings)
+	b.options.Creds = credentials.New(&b.credentials)
 	if b.unsigned {
 		b.options.Creds = credentials.NewStatic("", "", "", credentials.SignatureAnonymous)
 	}
@@ -116,12 +116,19 @@ func (b *bucket) Put(ctx context.Context, name string, write func(io.Writer) err
 		return err
 	}
 	size, err := file.Seek(0, io.SeekCurrent)
-	if err == nil {
+	if err != nil {
+		return err
+	}
+	for range minio.MaxRetry {
 		err = b.persist(ctx, func(c *minio.Client) error {
 			_, err := c.PutObject(ctx, b.name, b.prefix+name, io.NewSectionReader(file, 0, size), size,
 				minio.PutObjectOptions{ServerSideEncryption: b.encryption, SendContentMd5: true})
 			return err
 		})
+		// A store may say this of an upload that it has completed, if that was asked for again since the reply broke off.
+		if minio.ToErrorResponse(err).Code != minio.NoSuchUpload {
+			break
+		}
 	}
 	return b.explain(name, err)
 }

@@ -3,6 +3,7 @@ package objects
 import (
 	"context"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -13,18 +14,45 @@ import (
 // the library's ten tries last only seconds.
 const longestThrottle = 5 * time.Minute
 
-// persist makes a request until the store has time for it, and in the region where the store says that the bucket is.
+// persist makes a request until the store has time for it, with the newest credentials, and in the region where the store says that the bucket is.
 func (b *bucket) persist(ctx context.Context, request func(*minio.Client) error) error {
 	pauses := backoff.NewExponentialBackOff()
 	pauses.MaxInterval = 10 * time.Second
 	_, err := backoff.Retry(ctx, func() (none struct{}, _ error) {
 		err := b.inItsRegion(request)
-		if status := minio.ToErrorResponse(err).StatusCode; status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
+		if refusesCredentials(minio.ToErrorResponse(err)) && !b.unsigned && b.credentials.renew(ctx) {
+			err = b.inItsRegion(request)
+		}
+		if throttles(minio.ToErrorResponse(err)) {
 			return none, err
 		}
 		return none, backoff.Permanent(err)
 	}, backoff.WithBackOff(pauses), backoff.WithMaxElapsedTime(longestThrottle))
 	return err
+}
+
+func refusesCredentials(r minio.ErrorResponse) bool {
+	return r.StatusCode == http.StatusForbidden || r.StatusCode == http.StatusUnauthorized || strings.Contains(r.Code, "Token")
+}
+
+func throttles(r minio.ErrorResponse) bool {
+	return r.StatusCode == http.StatusTooManyRequests || r.StatusCode == http.StatusServiceUnavailable ||
+		strings.HasPrefix(r.Code, "SlowDown") || strings.Contains(r.Code, "Throttl") || r.Code == "RequestLimitExceeded"
+}
+
+// tryTenTimes is for the steps that the library tries only once.
+func tryTenTimes[T any](ctx context.Context, try func() (_ T, again bool, _ error)) (T, error) {
+	for tries := 1; ; tries++ {
+		result, again, err := try()
+		if !again || tries >= minio.MaxRetry {
+			return result, err
+		}
+		select {
+		case <-time.After(min(time.Duration(tries)*minio.DefaultRetryUnit, minio.DefaultRetryCap)):
+		case <-ctx.Done():
+			return result, err
+		}
+	}
 }
 
 // inItsRegion is needed since the library follows a bucket only if it was given no region, and some stores need one.

@@ -49,17 +49,28 @@ func (c movingConn) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
-// wholeReplies fails a request unless its listing or refusal arrives whole, so that the library asks again. By itself it
-// gives up at one that breaks off, and takes any other XML, such as a proxy's notice, for an empty listing.
+// wholeReplies fails a request unless its reply arrives whole, so that the library asks again. By itself it gives up at
+// one that breaks off, and takes any other XML, such as a proxy's notice, for an empty listing. Only an object is passed
+// on as it comes.
 type wholeReplies struct{ http.RoundTripper }
 
 func (t wholeReplies) RoundTrip(request *http.Request) (*http.Response, error) {
+	if !request.URL.Query().Has("location") {
+		return t.try(request)
+	}
+	return tryTenTimes(request.Context(), func() (*http.Response, bool, error) {
+		reply, err := t.try(request)
+		return reply, err != nil || reply.StatusCode >= http.StatusInternalServerError && reply.StatusCode != http.StatusNotImplemented, err
+	})
+}
+
+func (t wholeReplies) try(request *http.Request) (*http.Response, error) {
 	reply, err := t.RoundTripper.RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}
 	listing := reply.StatusCode == http.StatusOK && request.URL.Query().Has("list-type")
-	if !listing && reply.StatusCode < http.StatusMultipleChoices {
+	if request.Method == http.MethodGet && request.URL.RawQuery == "" && reply.StatusCode < http.StatusMultipleChoices {
 		return reply, nil
 	}
 	defer reply.Body.Close()
