@@ -112,5 +112,8 @@ func (w *moment) bringForward(ctx context.Context, o *operator.Operator, dir str
 		return nil, err
 	}
 	fmt.Fprintf(o.Out, "wrote %s, to %s\n", describeBackup(written), into)
+	for _, n := range reach.DoubtfulCaches() {
+		fmt.Fprintf(o.Out, "database %d will evict nothing, since its policy or limit has changed since the backup: set them with baton limit\n", n)
+	}
 	return verify(ctx, o, backup.Open, into, nil, parallel)
 }

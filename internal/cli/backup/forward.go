@@ -16,6 +16,7 @@ import (
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/storage/blockfile"
+	"example.com/baton/internal/storage/eviction"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
 )
@@ -97,6 +98,19 @@ func (b *Backup) Reach(ctx context.Context, source *client.Client, parallel int,
 	return r, err
 }
 
+// DoubtfulCaches lists the caches whose policy or limit is not the backup's. The history does not say when those were set,
+// and they might evict what the database held at the moment. So they are restored with no eviction.
+func (r *Reach) DoubtfulCaches() (numbers []int) {
+	for _, now := range r.status.Databases {
+		if now.Evicts != eviction.None && !slices.ContainsFunc(r.backup.Databases, func(then Database) bool {
+			return then.Number == now.Number && then.Evicts == now.Evicts && then.MemoryLimit == now.MemoryLimit
+		}) {
+			numbers = append(numbers, now.Number)
+		}
+	}
+	return numbers
+}
+
 // Cluster is the id of the one that has the history.
 func (r *Reach) Cluster() string { return r.status.Cluster }
 
@@ -137,6 +151,11 @@ func (r *Reach) Forward(ctx context.Context, at Moment, acceptUneven bool, into 
 	m, nodes := newManifest(store, r.status, time.UnixMilli(at.Ms)), newActives(r.source, parallel, progress)
 	defer nodes.close()
 	m.Source, m.AtMs, m.Occurrence, m.From = r.backup.ID, at.Ms, at.Occurrence, r.from
+	for i, d := range m.Databases {
+		if slices.Contains(r.DoubtfulCaches(), d.Number) {
+			m.Databases[i].Evicts = eviction.None
+		}
+	}
 	return m, m.fill(ctx, func() error {
 		line := newTimeline(r.clocksApartMs)
 		edges, epoch, err := r.forwardAll(ctx, nodes, m, line, progress)
