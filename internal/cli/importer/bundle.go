@@ -3,7 +3,6 @@ package importer
 import (
 	"container/list"
 	"context"
-	"fmt"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -78,8 +77,8 @@ func (j *job) carry(ctx context.Context, queue <-chan []*bundle) error {
 				spareBundles.Put(b)
 			}
 		}
-		if _, err := c.Finish(); err != nil {
-			return fmt.Errorf("write to the cluster: %w", err)
+		if err := finish(c, len(j.caches) > 0); err != nil {
+			return err
 		}
 		j.loaded.Add(keys)
 	}

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -175,6 +176,7 @@ type lane struct {
 	*redisio.Conn
 	asides
 	err           error
+	intoCaches    bool
 	inTransaction bool // which a refusal must not leave open, since the connection is used again
 }
 
@@ -196,13 +198,11 @@ func (l *lane) Commit(add func()) {
 }
 
 func (l *lane) finish() {
-	if _, err := l.Finish(); err != nil && l.err == nil {
-		l.err = fmt.Errorf("write to the cluster: %w", err)
-	}
+	l.err = cmp.Or(l.err, finish(l.Conn, l.intoCaches))
 }
 
 func (s *shard) putAll(keys []*staleKey) error {
-	l := &lane{Conn: s.to, asides: s.asides}
+	l := &lane{Conn: s.to, asides: s.asides, intoCaches: len(s.caches) > 0}
 	w := redisio.Writer{To: l, Stage: l}
 	for _, key := range keys {
 		if err := s.putOrLack(&w, key); err != nil {
@@ -243,6 +243,7 @@ func (s *shard) put(w *redisio.Writer, key keyID, held redisio.Held) error {
 	if err != nil {
 		return err
 	}
+	w.Evicts = s.caches[key.database]
 	return w.Put(name, s.note(key.database, name, value, held.Deadline), held.Deadline)
 }
 

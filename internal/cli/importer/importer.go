@@ -42,6 +42,7 @@ type job struct {
 	Options
 	target *target
 	asides asides
+	caches map[int]bool // the databases that may evict any key
 
 	sealer   *wayback.Sealer // nil without Seal
 	unlocked error           // why Redis was not locked when the import was told to stop
@@ -59,6 +60,7 @@ func Run(ctx context.Context, opts Options) (summary string, err error) {
 		return "", err
 	}
 	defer j.target.close()
+	j.caches = cachesOf(j.target.began)
 	ending, cancel := context.WithCancel(context.WithoutCancel(ctx)) // for what comes after the signal to stop
 	defer cancel()
 	if err := j.prepareSeal(ctx, opts.UntilNow); err != nil {

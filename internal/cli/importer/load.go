@@ -86,6 +86,7 @@ func (j *job) bundleKeys(b *bundler, f *rdb.File, over bool, before func(*rdb.Ke
 			continue
 		}
 		if err == nil {
+			w.Evicts = j.caches[k.Database]
 			err = w.Put(k.Name, value, k.Deadline)
 		}
 		if isUnsupported(err) {

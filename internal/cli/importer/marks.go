@@ -38,9 +38,17 @@ func (m *marks) add(database int, key []byte, more mark) {
 	word.Or(uint32(more) << shift)
 }
 
+// marksOfAll are those of every key that is written to a database. An eviction is as an expiry.
+func (s *shard) marksOfAll(database int) mark {
+	if s.caches[database] {
+		return mortal
+	}
+	return 0
+}
+
 // note is told of each value that is written whole. It returns the same value, which marks the key if its fields call for that.
 func (s *shard) note(database int, key []byte, v rdb.Value, deadline int64) redisio.Value {
-	var more mark
+	more := s.marksOfAll(database)
 	if s.written[database] = true; deadline != 0 {
 		more = mortal
 	}

@@ -19,7 +19,7 @@ import (
 //
 //   - A command that Baton lacks or refuses, as when its keys span slots.
 //   - One that counts a deadline from "now", as Redis 6 sends them.
-//   - One that arrives after its key has expired here. A Redis replica leaves expiry to its primary, but Baton does not. So an
+//   - One that arrives after its key has expired here, or been evicted. A Redis replica leaves expiry to its primary, but Baton does not. So an
 //     INCR just before the deadline would start again from 0, and a PERSIST would find nothing. Such a command is sent
 //     in a transaction behind a probe, which says whether the key was there. See marks for how most are spared that.
 //   - One that edits or reads the bytes of a HyperLogLog, which differ by server.
@@ -242,7 +242,7 @@ func (b *batch) send(st *step, args [][]byte) {
 		fields = neededFields(st.name, args)
 	}
 	for _, key := range st.keys { // RENAME and COPY pass deadlines on
-		b.marks.add(b.database, key, had|marksGiven(st.name, args))
+		b.marks.add(b.database, key, had|marksGiven(st.name, args)|b.marksOfAll(b.database))
 	}
 	b.written[b.database] = true
 	b.to.Select(b.database)

@@ -13,6 +13,7 @@ import (
 	public "example.com/baton/client"
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cli/redisio"
+	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/platform/system"
@@ -27,6 +28,7 @@ type target struct {
 	swap    redisio.Swap
 	nodes   *client.Tracker
 	lineage client.Lineage
+	began   *admin.Status
 	gateway *gateway.Gateway
 	addr    string
 	lead    time.Duration // of the cluster's clock over this machine's
@@ -42,7 +44,7 @@ func openTarget(ctx context.Context, opts Options) (*target, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &target{cluster: cluster, swap: opts.AsDatabase, nodes: seeds.Track(ctx, status), lineage: client.LineageOf(status)}
+	t := &target{cluster: cluster, swap: opts.AsDatabase, nodes: seeds.Track(ctx, status), lineage: client.LineageOf(status), began: status}
 	// The port is open to every process of the machine, so it takes only the login that the nodes do.
 	var users auth.Users
 	if cluster.Password != "" {
@@ -82,6 +84,30 @@ func openTarget(ctx context.Context, opts Options) (*target, error) {
 	return t, nil
 }
 
+// cachesOf leaves out the volatile ones. Those evict only keys that have a deadline, which may be gone at any time anyway.
+func cachesOf(status *admin.Status) map[int]bool {
+	caches := map[int]bool{}
+	for _, d := range status.Databases {
+		if d.Evicts.TakesAllKeys() {
+			caches[d.Number] = true
+		}
+	}
+	return caches
+}
+
+// finish takes the replies to some copies.
+func finish(c *redisio.Conn, intoCaches bool) (err error) {
+	if intoCaches {
+		err = c.FinishEvicting()
+	} else {
+		_, err = c.Finish()
+	}
+	if err != nil {
+		return fmt.Errorf("write to the cluster: %w", err)
+	}
+	return nil
+}
+
 // now is the time by which the cluster expires keys.
 func (t *target) now() time.Time { return time.Now().Add(t.lead) }
 
@@ -118,14 +144,20 @@ func (t *target) withDatabases(ctx context.Context, use func(*redisio.Conn, []in
 	return use(c, databases)
 }
 
-// checkWhole fails if a restore or a forced recovery may have given up some of what was written.
+// checkWhole fails if a restore, a forced recovery or unforeseen evictions may have given up some of what was written.
 func (t *target) checkWhole(ctx context.Context) error {
 	status, err := t.nodes.StatusOfAllDatabases(ctx)
 	if err != nil {
 		return fmt.Errorf("check that the cluster has lost nothing: %w", err)
 	}
-	if err := t.lineage.Check(status, func(database int) bool { return !t.swap.Only || database == t.swap.Database }); err != nil {
+	written := func(database int) bool { return !t.swap.Only || database == t.swap.Database }
+	if err := t.lineage.Check(status, written); err != nil {
 		return fmt.Errorf("%w, and may lack some keys. %s", err, startAnew(t.swap))
+	}
+	for database := range cachesOf(status) {
+		if written(database) && !cachesOf(t.began)[database] {
+			return fmt.Errorf("database %d was made a cache during the import, and may hold parts of values. %s", database, startAnew(t.swap))
+		}
 	}
 	return nil
 }

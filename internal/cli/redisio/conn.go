@@ -5,6 +5,7 @@ package redisio
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"strconv"
 	"time"
@@ -21,6 +22,8 @@ const DefaultPatience = time.Minute
 type Conn struct {
 	Addr     string
 	Patience time.Duration
+	// AtWork, if it is set, is asked whenever the patience is over. If it reports true, the wait goes on.
+	AtWork func() bool
 
 	conn     *client.Conn
 	release  func() bool
@@ -47,8 +50,17 @@ func Dial(ctx context.Context, addr string, login client.Login, patience time.Du
 
 // Read reads bytes that are no replies, as on a replication link.
 func (c *Conn) Read(p []byte) (int, error) {
+	for {
+		c.renew()
+		n, err := c.conn.Read(p)
+		if n > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || c.AtWork == nil || !c.AtWork() {
+			return n, err
+		}
+	}
+}
+
+func (c *Conn) renew() {
 	_ = c.conn.SetReadDeadline(time.Now().Add(c.Patience)) // if it is closed, Read says so
-	return c.conn.Read(p)
 }
 
 // Post sends a command whose reply, if it has one, is left to Read.
@@ -135,7 +147,12 @@ func (c *Conn) Send() {
 		if earlier != nil {
 			<-earlier
 		}
-		_, _ = c.conn.Write(queue) // the reader finds out too
+		for part := range slices.Chunk(queue, 256<<10) {
+			if _, err := c.conn.Write(part); err != nil {
+				return // the reader finds out too
+			}
+			c.renew() // a server that is still taking a request owes no reply yet
+		}
 	}()
 }
 
@@ -178,10 +195,12 @@ func (c *Conn) value(depth int) any {
 }
 
 // Replies takes the next n replies. It returns the last, and the first error among them or their items.
-func (c *Conn) Replies(n int) (last any, err error) {
+func (c *Conn) Replies(n int) (last any, err error) { return c.replies(n, nil) }
+
+func (c *Conn) replies(n int, excused func(error) bool) (last any, err error) {
 	note := func(reply any) {
-		if err == nil {
-			err, _ = reply.(error)
+		if refusal, refused := reply.(error); refused && err == nil && (excused == nil || !excused(refusal)) {
+			err = refusal
 		}
 	}
 	for range n {
@@ -195,14 +214,15 @@ func (c *Conn) Replies(n int) (last any, err error) {
 }
 
 // Finish takes every reply that is owed, as Replies does.
-func (c *Conn) Finish() (last any, err error) {
-	n := 0
+func (c *Conn) Finish() (last any, err error) { return c.Replies(c.awaited()) }
+
+func (c *Conn) awaited() (n int) {
 	for _, isSelect := range c.owed {
 		if !isSelect {
 			n++
 		}
 	}
-	return c.Replies(n)
+	return n
 }
 
 // Call adds a command, and finishes.

@@ -148,6 +148,8 @@ type Writer struct {
 	Scripted bool
 	// PortableOnly says that the server may crash on a payload that is not rdb.Portable.
 	PortableOnly bool
+	// Evicts says that the server may evict any key between two commands. See FinishEvicting.
+	Evicts bool
 
 	items   []rdb.Item
 	bytes   int // in items
@@ -175,7 +177,7 @@ func (w *Writer) Put(key []byte, v Value, deadline int64) error {
 		if parts == nil {
 			parts = w.begin(key, t)
 		}
-		w.Grow(parts.name, t, w.items)
+		parts.Grow(parts.name, t, w.items)
 		w.items, w.bytes = w.items[:0], 0
 	}
 	timed, mostItems := false, PartItems

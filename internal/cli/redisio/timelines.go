@@ -77,7 +77,7 @@ func (w *Writer) putTimeline(key []byte, v Value, deadline int64) error {
 		w.restore(key, record.Timeline, items, false, deadline)
 	default:
 		rows := w.begin(key, record.Timeline)
-		w.buildTimeline(rows.name, items)
+		rows.buildTimeline(rows.name, items)
 		rows.finish(deadline)
 	}
 	return err
