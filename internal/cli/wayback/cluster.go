@@ -15,7 +15,7 @@ import (
 	"example.com/baton/internal/cluster/admin"
 )
 
-// nodePatience is above the time in which a node must answer.
+// nodePatience is above the time in which a node must answer, unless it has a large key to dump.
 const nodePatience = 6 * time.Second
 
 // copied is a key as the cluster had it at some sequence, no lower than from and no higher than to.
@@ -128,6 +128,13 @@ func (r *clusterReader) dial(ctx context.Context, addr string) (*redisio.Conn, e
 	return c, nil
 }
 
+// answers reports whether a node serves a new connection.
+func (r *clusterReader) answers(ctx context.Context, addr string) bool {
+	c, err := r.dial(ctx, addr)
+	c.Close()
+	return err == nil
+}
+
 // head returns a partition's newest branch, and the sequence of its last saved change.
 func head(c *redisio.Conn, partition int) (branch changes.ID, saved uint64, _ error) {
 	reply, err := c.Call("CHANGES.LOG", strconv.Itoa(partition))
@@ -180,6 +187,9 @@ func (r *clusterReader) copyFor(ctx context.Context, t *task, keys [][]byte) err
 	if err != nil {
 		return err
 	}
+	// A DUMP takes as long as its key needs, and holds the partition. Giving it up would only have it run again.
+	c.AtWork = func() bool { return r.answers(ctx, c.Addr) }
+	defer func() { c.AtWork = nil }()
 	held := map[string]redisio.Held{}
 	c.Select(t.database)
 	var asked []string
