@@ -19,4 +19,4 @@ To make every transaction wait instead would cost a pipeline of them a round tri
 
 On real processes, 16 clients sent such pipelines through 27 kills. They lost elements 104 times before, and never after.
 
-**What is left,** by reading. [Trails that broke at a close or a refusal](trails-broke-under-an-element.md) have been mended since. A script that is flushed just as the gateway crashes makes the next one reject a command that had been queued.
+**What is left,** by reading. [Trails that broke at a close or a refusal](trails-broke-under-an-element.md) have been mended since. So has [a script that is flushed just as the gateway crashes](a-flushed-script-cost-an-element.md).

@@ -1,6 +1,6 @@
 package trail
 
-// forgotten is the kind of record that Forget logs.
+// forgotten is the kind of record by which v0.5.0 takes back a reply.
 const forgotten = 4 << 29
 
 // Inherit makes a new trail whole with what another has left. Nobody else may have used the connection
@@ -30,6 +30,3 @@ func (t *Trail) Inherit(r *Remains) {
 		t.EndInput(0)
 	}
 }
-
-// Forget takes back an inherited reply, of which the client has had nothing.
-func (t *Trail) Forget(command uint64) { t.log(command, forgotten, nil) }

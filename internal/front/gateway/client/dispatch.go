@@ -58,11 +58,16 @@ func (c *client) dispatch(args [][]byte, text []byte) (started bool) {
 	}
 	var st step
 	st.spec, st.args, st.text, st.slot = spec, args, text, -1
-	if spec != nil {
-		if spec.Scope == command.Keyed || spec.Scope == command.Script || spec.Name == "watch" {
-			st.slot, st.badKeys = spec.Slot(c.state.Database(), args)
-			c.account.WarmForSlot(st.slot)
-		}
+	if spec != nil && (spec.Scope == command.Keyed || spec.Scope == command.Script || spec.Name == "watch") {
+		st.slot, st.badKeys = spec.Slot(c.state.Database(), args)
+		c.account.WarmForSlot(st.slot)
+	}
+	switch {
+	case spec == nil:
+	case c.inheritsReply():
+		c.sendBundle()
+		c.leaveLine()
+	default:
 		st.mayPublish = spec.MayPublish(args, c.worker.Hall.Scripts)
 		if c.bundle != nil {
 			c.offerBundle(&st)

@@ -34,9 +34,8 @@ type trailing struct {
 	replies map[uint64][]byte
 	// mailed are the writes that it had no reply to only because of their messages (trailing_mail.go).
 	mailed map[uint64]trail.Mailed
-	// rereads says that a read of several slots has had to run again. The reads behind it may have had their replies while
-	// it lacked a part. Those are older than its new one, and unsent, so they run again too. No write had begun behind it.
-	rereads bool
+	// unlogged has the lengths of the replies that logAnswer has put off.
+	unlogged map[*queue.Request]int
 	// inherited is where the input that a predecessor had read ends.
 	inherited uint64
 	// blockedMs says when its blocking pops began, by their places in the input.
@@ -115,6 +114,22 @@ func (c *client) repeats() bool {
 // replays reports that some commands that a predecessor had begun have yet to begin here.
 func (t *trailing) replays() bool { return len(t.replies)+len(t.mailed) > 0 || t.refusesAt != 0 }
 
+// inheritsReply reports that a predecessor has answered the next command. Nothing can then hold it up or refuse it.
+func (c *client) inheritsReply() bool {
+	if len(c.trailing.replies) == 0 {
+		return false
+	}
+	_, had := c.trailing.replies[c.trailing.trail.Mark(c.Socket.Buffered()).Input]
+	return had
+}
+
+// wasPassed reports that a predecessor got past the command that is starting, and that something rests on its reply
+// there: the client has had some of that, or a later command has run.
+func (c *client) wasPassed() bool {
+	t := c.trailing.trail
+	return c.trailing.replays() || t != nil && c.head == nil && t.Repeated() > uint64(c.out.Unsent())
+}
+
 // hasInheritedRoom reports that a predecessor had room for the next command. Its reply may be held already, and the client
 // may read nothing until it has sent all.
 func (c *client) hasInheritedRoom() bool { return c.trailing.replays() && c.blocker == nil && !c.busy }
@@ -156,24 +171,21 @@ func (c *client) performOnTrail(st *step) {
 	default:
 		t.step.Within = nil
 	}
+	reply, had := t.replies[at.Input]
 	switch t.answered = false; {
-	case c.breaksTrail(st):
+	case !had && c.breaksTrail(st):
 		t.trail.Break()
 	case c.buildsTransaction(st.spec):
 		c.buildOnTrail(st)
 		return
 	}
-	reply, had := t.replies[at.Input]
 	delete(t.replies, at.Input)
 	if m, ran := t.mailed[at.Input]; ran {
 		delete(t.mailed, at.Input)
 		c.resumeMail(st, m)
-	} else if had && (!t.rereads || c.mayWrite(st)) {
+	} else if had {
 		c.repeat(st, reply)
 	} else {
-		if !t.rereads && st.spreads() && !st.spec.Write {
-			t.beginRereads()
-		}
 		c.perform(st)
 	}
 	if name == "watch" && at.Input < t.inherited { // a read behind it may get a reply that is older than this watch
@@ -204,13 +216,6 @@ func (c *client) buildOnTrail(st *step) {
 	}
 }
 
-func (t *trailing) beginRereads() {
-	t.rereads = true
-	for command := range t.replies {
-		t.trail.Forget(command) // or after another crash it would pass for newer than that read
-	}
-}
-
 // buildsTransaction reports whether a command changes only the client's transaction, and so is run again and not logged.
 func (c *client) buildsTransaction(spec *command.Spec) bool {
 	return c.multi.Queues(spec) || spec.Name == "multi" || spec.Name == "unwatch" || spec.Name == "discard" && c.multi.Open()
@@ -237,13 +242,13 @@ func repeatable(spec *command.Spec) bool {
 }
 
 func (c *client) mayWrite(st *step) bool {
-	return st.spec.Write || st.spec.Name == "exec" && c.multi.Open() && c.multi.request.Verb == once.Write
+	return st.spec.Write || st.spec.Name == "exec" && c.multi.Open() && (c.multi.request.Verb == once.Write || c.multi.Spoiled())
 }
 
 // leaveTrail is for a command that is rejected. If a predecessor ran it, as under other rights, the replies would no
 // longer be those that the client has had a part of.
 func (c *client) leaveTrail() {
-	if c.trailing.trail.Break(); c.repeats() {
+	if c.trailing.trail.Break(); c.wasPassed() {
 		c.trailing.trail.Repeat(math.MaxUint64)
 		c.gone = true
 	}
@@ -268,7 +273,7 @@ func (c *client) repeat(st *step, reply []byte) {
 func (c *client) oweAgain(reply []byte) {
 	r := c.worker.pool.NewRequest(once.Write)
 	if c.hasWritten, r.Done, r.MayPop = true, true, record.MayHoldElement(reply); r.MayPop {
-		c.pops++
+		c.pops, c.trailing.trail.MaySpill = c.pops+1, true
 	}
 	if c.head != nil {
 		c.list(r) // and keepInOrder moves the reply there
@@ -285,11 +290,44 @@ func (c *client) logOwnReply(reply []byte) {
 }
 
 // logAnswer is given a request's reply, which is nil for a try of a pop that is to wait again.
+//
+// A read may be answered while one of several slots before it still lacks a part. A successor would run that one again,
+// and the later reply would then be the older. So it is logged only with that one's. No write starts meanwhile.
 func (c *client) logAnswer(r *queue.Request, reply []byte) {
-	if r.Pop == nil || reply != nil {
-		c.logReply(r.Step, reply)
-	} else if t := c.trailing.trail; t.Whole() {
-		t.Numbered(r.Step.Input, trail.Number{})
+	switch t := &c.trailing; {
+	case r.Pop != nil && reply == nil:
+		if t.trail.Whole() {
+			t.trail.Numbered(r.Step.Input, trail.Number{})
+		}
+	case c.gathers > 0 && r.Verb != once.Write && t.trail.Whole() && c.followsGather(r):
+		if t.unlogged == nil {
+			t.unlogged = map[*queue.Request]int{}
+		}
+		t.unlogged[r] = len(reply)
+	default:
+		if c.logReply(r.Step, reply); r.Gather != nil {
+			c.logReadsBehind(r)
+		}
+	}
+}
+
+// followsGather reports whether a command in parts is unanswered before a request.
+func (c *client) followsGather(r *queue.Request) bool {
+	for before := c.head; before != r; before = before.Next {
+		if before.Gather != nil && !before.Done {
+			return true
+		}
+	}
+	return false
+}
+
+// logReadsBehind logs the replies that were put off for a command in parts, up to the next that is unanswered.
+func (c *client) logReadsBehind(whole *queue.Request) {
+	for r := whole.Next; r != nil && len(c.trailing.unlogged) > 0 && (r.Gather == nil || r.Done); r = r.Next {
+		if bytes, putOff := c.trailing.unlogged[r]; putOff {
+			delete(c.trailing.unlogged, r)
+			c.logReply(r.Step, r.Buf[:bytes])
+		}
 	}
 }
 
@@ -323,7 +361,8 @@ func (c *client) popsAmidPushes() bool { return c.trailing.trail.MaySpill && c.o
 func (c *client) NoteNumber(q *queue.Queue, r *queue.Request) {
 	switch {
 	case !c.trailing.trail.Whole():
-	case r.IsPart(), r.Bundle != nil: // a trail has one number for a command, and later writes may now pass this one
+	case r.Bundle != nil: // of reads, since a write would have broken the trail. No write passes it, so it can run again.
+	case r.IsPart(): // a trail has one number for a command, and later writes may now pass this one
 		c.trailing.trail.Break()
 	default:
 		c.trailing.trail.Numbered(r.Step.Input, trail.Number{
@@ -336,7 +375,7 @@ func (c *client) NoteNumber(q *queue.Queue, r *queue.Request) {
 // sparesTrail reports that a read of several slots is to have no numbers, which would break the trail. Writes then wait
 // for it. So unless an element is at stake, that ends before a long pipeline could time out.
 func (c *client) sparesTrail() bool {
-	return c.guardsElements() || c.trailing.trail.Whole() && c.worker.Now.Sub(c.pipelineSince()) < c.worker.Config.Timeout/4
+	return c.guardsElements() || c.trailing.replays() || c.trailing.trail.Whole() && c.worker.Now.Sub(c.pipelineSince()) < c.worker.Config.Timeout/4
 }
 
 // advanceTrail comes after a round's replies are written.

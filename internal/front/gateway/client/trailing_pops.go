@@ -34,6 +34,10 @@ type delay struct {
 
 // awaitTrail gives the verdict on a command that may have to wait for one of those reasons.
 func (c *client) awaitTrail(st *step) verdict {
+	if st.joins && c.trailing.replays() && c.breaksTrail(st) { // the replies that are still to be repeated may hold elements
+		st.joins = false
+		c.sendBundle()
+	}
 	pops := st.spec.Pops(st.args, c.worker.Hall.Scripts)
 	if c.multi.Queues(st.spec) {
 		c.multi.pops, pops = c.multi.pops || pops, false
@@ -49,6 +53,9 @@ func (c *client) awaitTrail(st *step) verdict {
 		c.trailing.trail.Break()
 	}
 	if !pops {
+		if c.worker.Config.KeepsAll && !c.trailing.trail.Whole() && c.quiet() && !c.multi.Begun() && !c.breaksTrail(st) && c.Socket.Buffered() <= smallBytes {
+			c.beginTrail(trail.Prelude{}) // as for a connection's first command
+		}
 		return starts
 	}
 	c.takeTrail()
@@ -57,7 +64,7 @@ func (c *client) awaitTrail(st *step) verdict {
 		return starts
 	}
 	switch t.MaySpill = true; {
-	case t.Whole() || c.repeats() || c.state.Subscribed && !c.popsAmidPushes():
+	case t.Whole() || c.trailing.replays() || c.state.Subscribed && !c.popsAmidPushes():
 	case c.quiet():
 		c.beginAtPop()
 	default:
@@ -76,10 +83,7 @@ func (c *client) awaitTrail(st *step) verdict {
 
 // mayBreakTrail adds to breaksTrail the commands of which that is known only once they have started.
 func (c *client) mayBreakTrail(st *step) bool {
-	if c.multi.Queues(st.spec) {
-		return c.breaksTrail(st) || c.repeats() // see enqueue
-	}
-	return c.breaksTrail(st) || st.spec.Name == "xread" && timeline.Unresolved(st.args) // see logBlocked
+	return c.breaksTrail(st) || st.spec.Name == "xread" && !c.multi.Open() && timeline.Unresolved(st.args) // see logBlocked
 }
 
 // trailIsFull reports that the trail must be broken before it takes more. It never breaks by itself while it may spill.
@@ -144,13 +148,13 @@ func (c *client) beginAtPop() {
 	var begun trail.Prelude
 	var input resp.Writer
 	if c.multi.Watching() { // a crash ends every watch, so one can stand for all
-		w := c.multi.Watches()[0]
-		if w.Encoded == nil { // it was refused or has been lost, so EXEC will take nothing
-			return
+		if w := c.multi.Watches()[0]; w.Encoded != nil {
+			input.Array(1 + w.Keys)
+			input.BulkString("WATCH")
+			input.Raw(w.Encoded)
+		} else { // it was refused or has been lost, and has no keys
+			input.Strings("WATCH", "")
 		}
-		input.Array(1 + w.Keys)
-		input.BulkString("WATCH")
-		input.Raw(w.Encoded)
 		begun.FirstReply, begun.ReplyBytes = ok, len(ok)
 	}
 	if c.multi.Open() {

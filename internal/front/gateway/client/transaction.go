@@ -20,6 +20,7 @@ type transaction struct {
 	request *queue.Request // MULTI and the commands so far
 	span    span.Span      // empty unless it is a crossing
 	pops    bool           // one of its commands does, and the gateway has a keeper
+	flushed bool           // a predecessor has queued a script that is gone
 }
 
 func (t *transaction) bytes() int {
@@ -31,7 +32,7 @@ func (t *transaction) bytes() int {
 
 func (t *transaction) reset(w *Worker) {
 	t.Reset()
-	t.span, t.pops = span.Span{}, false
+	t.span, t.pops, t.flushed = span.Span{}, false, false
 	if t.request != nil {
 		w.pool.Recycle(t.request)
 		t.request = nil
@@ -83,9 +84,13 @@ func (c *client) enqueue(st *step) {
 	case !crosses && (st.badKeys == command.ErrTextCrossSlot || !t.Fits(st.slot)):
 		why = command.ErrTextCrossSlot
 	case t.Spoiled():
-	case spec.Scope == command.Script && !c.noteScript(r, st):
-		why = t.MissScript()
 	default:
+		known := spec.Scope != command.Script || c.noteScript(r, st)
+		if !known && !c.wasPassed() {
+			why = t.MissScript()
+			break
+		}
+		t.flushed = t.flushed || !known
 		r.Publications.Note(t.Commands(), spec, st.args)
 		if st.addTo(r); spec.Write {
 			r.Verb = once.Write
@@ -94,20 +99,20 @@ func (c *client) enqueue(st *step) {
 			why, r.Buf = errTooLarge, nil
 		}
 	}
-	switch {
-	case why == "":
-		t.Add(st.slot)
-		c.out.Simple("QUEUED")
-	case c.repeats(): // a predecessor may have queued it
-		c.reject(st.args, why)
-	default:
+	if why != "" && !c.wasPassed() {
 		c.spoil(st.args, why)
+		return
 	}
+	if why != "" { // a predecessor has queued it, so only EXEC can fail
+		t.Spoil()
+	}
+	t.Add(st.slot)
+	c.out.Simple("QUEUED")
 }
 
 func (c *client) exec(st *step) {
 	t := &c.multi
-	if t.Open() && c.lacksScripts(t.request) {
+	if t.Open() && (t.flushed || c.lacksScripts(t.request)) {
 		t.MissScript()
 	}
 	switch why := t.Exec(c.state.Database()); {
