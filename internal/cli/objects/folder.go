@@ -10,6 +10,8 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+
+	"example.com/baton/internal/platform/system"
 )
 
 // Folder is a Store on this machine. Only their owner can read its files.
@@ -39,10 +41,7 @@ func (f Folder) Put(_ context.Context, name string, write func(io.Writer) error)
 	if err := file.Sync(); err != nil {
 		return err
 	}
-	if err := os.Rename(file.Name(), f.Path(name)); err != nil {
-		return err
-	}
-	return syncFolder(dir)
+	return system.Rename(file.Name(), f.Path(name))
 }
 
 // MakeFolder makes a folder and those above it, durably.
@@ -99,7 +98,7 @@ func (f Folder) walk(folder, after string, yield func(string, error) bool) (more
 
 // Delete implements Store. It also removes the folders that it leaves empty.
 func (f Folder) Delete(_ context.Context, name string) error {
-	if err := os.Remove(f.Path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := system.Remove(f.Path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	var notEmpty error

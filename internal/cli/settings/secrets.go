@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+
+	"example.com/baton/internal/platform/system"
 )
 
 // No flag holds a secret itself, because anyone on the machine can read a process's arguments.
@@ -74,7 +76,7 @@ func checkEnds(where string, secrets ...string) ([]string, error) {
 func keepSecret(path, secret string) error {
 	text := secret + "\n"
 	if sum, err := os.ReadFile(path + sumSuffix); err == nil && string(sum) != checksum(text) {
-		if err := os.Remove(path + sumSuffix); err != nil {
+		if err := system.Remove(path + sumSuffix); err != nil {
 			return err
 		}
 	}
@@ -86,9 +88,9 @@ func keepSecret(path, secret string) error {
 
 // dropSecret removes a file that keepSecret wrote. One without a checksum may be the operator's own.
 func dropSecret(path string) error {
-	err := os.Remove(path + sumSuffix)
+	err := system.Remove(path + sumSuffix)
 	if err == nil {
-		err = os.Remove(path)
+		err = system.Remove(path)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
