@@ -214,7 +214,7 @@ func TestCrowdsOfHeavyClientsAreSlowedWithinASmallContainer(t *testing.T) {
 	}
 }
 
-// One client stalls with all the memory for large replies or requests. It is closed, and those that waited for it are served.
+// One client stalls with all the memory for large replies or requests. It is closed or refused, and those that waited for it are served.
 func TestAClientThatStallsGivesWayToThoseThatDoNot(t *testing.T) {
 	for name, k := range map[string]struct {
 		stalls string
@@ -234,6 +234,13 @@ func TestAClientThatStallsGivesWayToThoseThatDoNot(t *testing.T) {
 				succeeds(stalled.Read(make([]byte, 1)))(t)
 			}
 			c.crowd(4, 0, func(int) []string { return k.others }, nil, func() {})
+			if name == "writing" {
+				succeeds(io.WriteString(stalled, "v\r\n"))(t)
+				if reply := succeeds(bufio.NewReader(stalled).ReadString('\n'))(t); !strings.HasPrefix(reply, "-UNAVAILABLE") {
+					t.Fatalf("the stalled request got %q", reply)
+				}
+				return
+			}
 			if n, err := io.Copy(io.Discard, stalled); n >= int64(len(largestValue)) || errors.Is(err, os.ErrDeadlineExceeded) {
 				t.Fatalf("the stalled client was not closed: it read %d bytes, and then %v", n, err)
 			}

@@ -105,16 +105,11 @@ func TestBadInputGetsAClearErrorAndHarmsNoOtherConnection(t *testing.T) {
 	large := "$16777216\r\n" + strings.Repeat("x", 16<<20) + "\r\n"
 	tests := []struct{ input, problem string }{
 		{"*x\r\n", "invalid multibulk length"},
-		{"*2000000\r\n", "invalid multibulk length"},
 		{"*1\r\n:1\r\n", "expected '$', got ':'"},
 		{"*1\r\n$-5\r\n", "invalid bulk length"},
 		{"*1\r\n$99999999999999999999\r\n", "invalid bulk length"},
 		{"*1\r\n$4\r\nPINGxx", "invalid CRLF"},
 		{"GET \"a\r\n", "unbalanced quotes"},
-		{strings.Repeat("x", 1<<20), "too big inline request"},
-		// A client reads the error only after it has sent all that it meant to.
-		{"*3\r\n$3\r\nSET\r\n$1\r\na\r\n$20000000\r\n" + strings.Repeat("x", 20_000_000) + "\r\n", "invalid bulk length"},
-		{"*5\r\n$5\r\nRPUSH\r\n$1\r\na\r\n" + large + large + large, "invalid bulk length"},
 	}
 	for i, test := range tests {
 		conn := wire.Dial(t, addr, 2)
@@ -129,6 +124,21 @@ func TestBadInputGetsAClearErrorAndHarmsNoOtherConnection(t *testing.T) {
 		if r, err := conn.Receive(); !errors.Is(err, io.EOF) {
 			t.Fatalf("%.40q should end the connection, but then came %s, %v", test.input, r, err)
 		}
+	}
+
+	kept := wire.Dial(t, addr, 2)
+	for _, input := range []string{
+		"*2000000\r\n" + strings.Repeat("$1\r\na\r\n", 2_000_000),
+		strings.Repeat("x", 1<<20) + "\r\n",
+		"*3\r\n$3\r\nSET\r\n$1\r\na\r\n$20000000\r\n" + strings.Repeat("x", 20_000_000) + "\r\n",
+		"*5\r\n$5\r\nRPUSH\r\n$1\r\na\r\n" + large + large + large,
+	} {
+		_, err := io.WriteString(kept, input)
+		c.Must(err)
+		if r, err := kept.Receive(); err != nil || !strings.HasPrefix(r.String(), "-ERR the request is too large") {
+			t.Fatalf("%.40q gave %s, %v", input, r, err)
+		}
+		kept.Want("+PONG", "PING")
 	}
 
 	// A connection that ends in mid-request or mid-transaction has the rest answered, and that dropped.

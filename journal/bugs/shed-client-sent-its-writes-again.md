@@ -21,4 +21,4 @@ A reply that has begun to leave cannot be taken back. Those still count against 
 **Unfinished requests.** A client whose memory was mostly an unfinished request or transaction was still closed, and that was called a limit. A second reader called it a choice, rightly: with `INCR` and a large `MSET` in one pipeline, the connection was reset while the client was still sending, so it never read the reply to its `INCR`.
 Such a client now has the rest of its pipeline refused. The parser passes over the request as it arrives (`resp/skip.go`), and an open transaction is spoiled and freed. `TestAClientThatHasWrittenHasWhatIsUnfinishedRefused` got a broken pipe before.
 
-**What is left.** Bad framing, and a request past the parser's limits, get a protocol error and end the connection, as with Valkey. So does a minute's silence inside a large request.
+**What is left.** Bad framing gets a protocol error and ends the connection, as with Valkey. Requests that are too large or that stall were [fixed later](oversized-request-repeated-earlier-writes.md).

@@ -29,6 +29,10 @@ func atGatewayAndNode(t *testing.T, test func(w *world, dial func() *conn)) {
 		w := newWorld(t, gateway.Config{})
 		test(w, w.dial)
 	})
+	t.Run("node", func(t *testing.T) {
+		w := newWorld(t, gateway.Config{})
+		test(w, w.dialer("a"))
+	})
 }
 
 func TestARequestPastALimitIsSkippedAndItsConnectionKept(t *testing.T) {
@@ -53,8 +57,8 @@ func TestARequestPastALimitSpoilsItsTransaction(t *testing.T) {
 		c.send("MULTI", "INCR a").raw("SET a"+long).send("EXEC").expect("+OK", "+QUEUED", tooLarge, "-EXECABORT…")
 		c.raw(fmt.Sprint("*", 1<<20+1, "\r\n$5\r\nWA"))
 		w.pass(10 * ms) // so its name has yet to come
-		c.raw("TCH\r\n" + strings.Repeat("$1\r\na\r\n", 1<<20)).expect(tooLarge)
-		c.says("MULTI", "+OK", "INCR a", "+QUEUED", "EXEC", "N", "EXISTS a", ":0")
+		c.raw("TCH\r\n" + strings.Repeat("$1\r\na\r\n", 1<<20) + "MULTI\r\nINCR a\r\nEXEC\r\n")
+		c.expect(tooLarge, "+OK", "+QUEUED", "N").says("EXISTS a", ":0")
 	})
 }
 

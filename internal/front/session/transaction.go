@@ -47,8 +47,10 @@ func (t *transaction) endRunning() {
 
 func (t *transaction) reset() {
 	t.Reset()
-	t.steps, t.bytes, t.sources = nil, 0, nil
+	t.dropSteps()
 }
+
+func (t *transaction) dropSteps() { t.steps, t.bytes, t.sources = nil, 0, nil }
 
 // watch is one WATCH command. Its keys are watched here, or else by the forwarder at the end of a relay.
 type watch struct {

@@ -95,7 +95,7 @@ func (s *session) listSubscriptions(now host.Instant) {
 	switch {
 	case s.Closing() || now >= deafAt:
 		u.Drop(&sub.lookout)
-	case s.link != nil || s.Client.Rights == 0 || s.Op.Step != nil && pubsub.BlocksView(sub.last):
+	case s.link != nil || s.Client.Rights == 0 || s.Parser.Skipping() || s.Op.Step != nil && pubsub.BlocksView(sub.last):
 	default:
 		if s.Parked() && sub.last != nil && pubsub.ChangesSubscriptions(sub.last) && s.Socket.Buffered() < pubsub.LookBytes {
 			s.readAhead()

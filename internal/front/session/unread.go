@@ -28,7 +28,7 @@ const overdraft = 8
 
 // owe is called for the reply to each write.
 func (s *session) owe(popped int) {
-	if s.debt == owesNothing {
+	if s.hasWritten = true; s.debt == owesNothing {
 		s.debt, s.popped = owesOutcome, 0
 	}
 	if popped > 0 {
@@ -65,8 +65,10 @@ func (s *session) mindUnread(now host.Instant) host.Instant {
 		since = max(since, s.HeardAt) // its pipeline may still be arriving
 	}
 	switch owes := s.debt != owesNothing || s.Socket.Full() && s.Socket.Owes(); {
-	case !owes || s.Socket.Arriving() && !s.eof || s.killed || s.streams.Used() || s.ear.Hears():
+	case !s.hasWritten || s.Socket.Arriving() && !s.eof || s.killed || s.streams.Used() || s.ear.Hears():
 		return min(since.Add(exec.StallTime), s.stallDeadline(max(s.WroteAt, s.HeardAt), now, s.output(), &s.requests))
+	case !owes: // but if it is closed, it may send its whole pipeline again
+		return s.stallDeadline(max(s.WroteAt, s.HeardAt), now, s.output(), &s.requests)
 	case s.output().InTheWay() && !s.mustStay() || s.requests.InTheWay():
 		return s.WroteAt.Add(exec.StallTime)
 	}

@@ -1,0 +1,23 @@
+# A request that was too large, or stalled, made earlier writes run again
+
+**Found by** an independent tester of known losses (a model), at 4f054195.
+
+**How it showed.** redis-py 7.4, on its defaults, sent an `INCR`, a `SET` of 17 MiB and a `GET`. The `INCR` ran four times. With a `SET` of 12 MiB and a network that stalled for 65 s inside it, the `INCR` ran twice, and the caller saw no error.
+
+**Cause.** Nodes and gateways closed the connection, and a stock client then sends its whole pipeline again.
+
+**Fix** (`conn/skip.go`). After a login, a request past a limit gets an error and is dropped as it arrives. One that stalls has the rest of its pipeline refused, which frees its memory. On a node so has a transaction that stalls in others' way. A connection in the middle of a skipped request neither moves to a successor nor begins a trail, since the rest of a value would pass for commands.
+
+**The same mistake.** A client whose write had been answered was closed if it then left a read's reply unread for a minute. A connection that has ever written now has no such limit.
+
+**A wrong guess.** A refused request first got its `UNAVAILABLE` as soon as it began. A client could then start its next pipeline with no pause, and that was refused too.
+
+**Tests.** `oversized_test.go`, on a node and on a gateway.
+
+**Cost.** A client that has written and never reads again keeps its connection. Its memory is bounded as before.
+
+**What is left.** These still close a connection that may have written:
+
+- Bad framing, which no stock client sends, and `CLIENT KILL`, `idle-timeout` and the loss of a right, which an operator asks for.
+- A first `SUBSCRIBE` in an outage, since an error leaves some clients deaf.
+- On a node, a client that keeps others from memory for 5 s with unread replies, or with input behind a waiting pop. A gateway refuses those instead.
