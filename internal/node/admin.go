@@ -65,6 +65,8 @@ func (n *Node) Admin(q admin.Request) (any, error) {
 	case admin.OpStandbyInit:
 		view := m.view.Load()
 		return &admin.StandbyInit{Pair: view.Part().Pair.String(), Number: view.Part().Number, Seed: view.Seed}, nil
+	case admin.OpFork:
+		return forkOf(m.view.Load()), nil
 	case admin.OpMark:
 		if q.Pairing != nil {
 			q.Pairing.ArrivedMs = m.ClockMs(m.host.Now())

@@ -10,6 +10,7 @@ import (
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/format"
+	"example.com/baton/internal/storage/record"
 )
 
 // standBy makes a new cluster's first map a standby's, which is loading.
@@ -38,6 +39,15 @@ func (n *Node) userDigests(q *admin.Pairing) (map[string]string, error) {
 		}
 	}
 	return digests, nil
+}
+
+// forkOf answers admin.OpFork.
+func forkOf(m *partmap.Map) []record.Index {
+	fork := make([]record.Index, len(m.Entries))
+	for p := range fork {
+		fork[p] = m.OwedMark(record.PartitionID(p))
+	}
+	return fork
 }
 
 // describeReign returns nil for a cluster that has never been anything but a primary.

@@ -89,11 +89,22 @@ func exists(path string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-func (s *Settings) checkFolders() error {
+// hasData reports whether any of a region's nodes has a folder.
+func (s *Settings) hasData() bool {
 	for i := range s.Init.Nodes {
-		if !s.created() || exists(filepath.Join(s.nodeDir(i), settings.MemoryFile)) {
-			return nil
+		if exists(filepath.Join(s.nodeDir(i), settings.MemoryFile)) {
+			return true
 		}
+	}
+	return false
+}
+
+func (s *Settings) checkFolders() error {
+	switch second := s.secondRegion(); {
+	case !s.created() || s.hasData() || s.Standby && second.hasData():
+		return nil
+	case second.hasData():
+		return fmt.Errorf("only %s has data left: pass --standby to start it", second.Dir)
 	}
 	return fmt.Errorf("the folders of all nodes in %s are gone or empty: remove it to start a new cluster", s.Dir)
 }

@@ -22,7 +22,7 @@ func (s *Settings) secondRegion() *Settings {
 	return &second
 }
 
-// startStandby starts the second region and both shippers, and returns once that has all the data.
+// startStandby starts the second region and both shippers. Either region may be the empty one.
 func (u *supervisor) startStandby(ctx context.Context) (err error) {
 	second := &supervisor{Settings: u.secondRegion(), progress: u.progress, processes: make([]*Process, u.Init.Nodes)}
 	if second.client, err = second.Settings.client(); err != nil {
@@ -35,17 +35,19 @@ func (u *supervisor) startStandby(ctx context.Context) (err error) {
 	if err := u.startShipper(second); err != nil {
 		return err
 	}
-	if err := second.startShipper(u); err != nil {
-		return err
-	}
+	return second.startShipper(u)
+}
+
+// awaitStandby returns once the second region has all the data, or has been promoted.
+func (u *supervisor) awaitStandby(ctx context.Context) error {
 	var failure error
-	err = second.client.Watch(ctx, func(status *admin.Status, err error) bool {
+	err := u.standby.client.Watch(ctx, func(status *admin.Status, err error) bool {
 		if !u.shipper.Running() {
 			failure = u.shipper.Wait()
 			return true
 		}
 		u.progress("waiting for the standby: " + client.Describe(status, err))
-		return status != nil && status.Complete && (status.Part().Mode == admin.Fenced || !status.Part().Mark.IsZero())
+		return status != nil && status.Complete && (status.Part().Promoted != 0 || !status.Part().Mark.IsZero())
 	})
 	return errors.Join(err, failure)
 }

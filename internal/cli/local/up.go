@@ -53,6 +53,9 @@ func Up(ctx context.Context, s *Settings, memory *settings.Memory, out io.Writer
 }
 
 func (u *supervisor) run(ctx context.Context, memory *settings.Memory, out io.Writer) error {
+	if u.created() && !u.hasData() {
+		fmt.Fprintf(out, "the first region is empty, and is loaded from the one at %s once that has been promoted\n", u.secondRegion().addrRange())
+	}
 	if err := u.startNodes(ctx); err != nil {
 		return err
 	}
@@ -63,12 +66,17 @@ func (u *supervisor) run(ctx context.Context, memory *settings.Memory, out io.Wr
 	if err := u.create(ctx); err != nil {
 		return err
 	}
+	if u.Standby {
+		if err := u.startStandby(ctx); err != nil {
+			return fmt.Errorf("the standby: %w", err)
+		}
+	}
 	if err := u.waitHealthy(ctx); err != nil {
 		return err
 	}
 	standby := ""
 	if u.Standby {
-		if err := u.startStandby(ctx); err != nil {
+		if err := u.awaitStandby(ctx); err != nil {
 			return fmt.Errorf("the standby: %w", err)
 		}
 		standby = ", standby at " + u.standby.addrRange()

@@ -28,6 +28,9 @@ const (
 // OpUsers returns a digest of each user of the node that was asked, even outside a cluster, salted with the Pair.
 const OpUsers Op = "users"
 
+// OpFork returns, for each partition, the last record that a promoted cluster has of the former primary's, or 0 if its map does not say.
+const OpFork Op = "fork"
+
 // Pairing is the body of a request about a pair.
 type Pairing struct {
 	Pair   string `json:"pair,omitempty"`

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"example.com/baton/internal/replica/log"
+	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -60,6 +61,18 @@ func (r Rules) nextToken(consumer *record.Consumer) uint64 {
 	return max(consumer.Owner+1, r.Table.lastToken+1, TokenAt(max(r.NowMs, r.Log.TimeMs)))
 }
 
+// ownerToken returns the token of a name's next owner.
+//
+// A standby may have been promoted at any time since its last mark, and its owners must beat this cluster's. So the clock
+// counts only up to that mark, unless tokens may have been given that the log does not show.
+func (r Rules) ownerToken(consumer *record.Consumer, followedAnother bool) uint64 {
+	standby := r.Table.Current(history.StandbyName)
+	if !Exists(&standby) || followedAnother || r.Log.Branches.LastLoss() > consumer.Claimed {
+		return r.nextToken(consumer)
+	}
+	return max(consumer.Owner+1, standby.Generation)
+}
+
 // bind ties a name to the first filter that it is used with. With another, a process would
 // commit past changes that it never delivered.
 func bind(consumer *record.Consumer, filter record.Filter) error {
@@ -110,7 +123,7 @@ func (r Rules) Claim(consumer *record.Consumer, q ClaimRequest, spared string) (
 	if err := r.Create(consumer, r.past(consumer) == PastNew); err != nil {
 		return Claim{}, err
 	}
-	consumer.Owner = r.nextToken(consumer)
+	consumer.Owner = r.ownerToken(consumer, q.Rewind)
 	consumer.Claimed = r.Log.Branch.ID
 	if q.Rewind && !r.isRewound(consumer) {
 		consumer.Reset = true

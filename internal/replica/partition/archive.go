@@ -4,18 +4,20 @@ import (
 	"cmp"
 
 	"example.com/baton/internal/replica/names"
+	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
 )
 
 // HoldForArchive keeps the history after an archive's position, which is stored as a named consumer's. It has no owner,
-// since any process may add to an archive. In partition 0, its generation is a token of the time of its newest mark.
+// since any process may add to an archive. In partition 0, its generation is a token of the time of its newest mark, and
+// so is a standby's in all.
 func (c *Copy) HoldForArchive(at record.Consumer, markMs int64, r *Request) (Gate, Verdict, error) {
 	return c.updateConsumer(at.Name, r, func(consumer *record.Consumer) error {
 		if err := c.rules(r).Create(consumer, true); err != nil {
 			return err
 		}
 		consumer.Branch, consumer.Seq, consumer.Generation = cmp.Or(at.Branch, c.lead.branch.ID), min(at.Seq, c.log.SavedPoint().Seq), 0
-		if c.id == 0 {
+		if c.id == 0 || at.Name == history.StandbyName {
 			consumer.Generation = names.TokenAt(markMs)
 		}
 		return nil

@@ -45,6 +45,16 @@ func (rs *IDs) Idle(timeMs int64, hasRoom bool) (ids []record.RequestID) {
 	return ids
 }
 
+// UnusedSince returns the ids whose last record is from before a time.
+func (rs *IDs) UnusedSince(timeMs int64) (ids []record.RequestID) {
+	for _, q := range rs.sorted() {
+		if q.expired == 0 && q.usedMs < timeMs {
+			ids = append(ids, q.id)
+		}
+	}
+	return ids
+}
+
 // tenant is what a table knows of one user's ids, so that opening one need not search them all.
 type tenant struct {
 	live   int

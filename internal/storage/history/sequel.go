@@ -23,6 +23,9 @@ var ErrSequelDiverged = errors.New("its history does not pass through the backup
 // ArchivePrefix starts the names under which history is kept for archives.
 const ArchivePrefix = "baton-archive:"
 
+// StandbyName is the one under which a primary keeps the history that its standby lacks.
+const StandbyName = ArchivePrefix + "standby"
+
 // IsArchiveName reports whether an archive may have a name.
 func IsArchiveName(name string) bool {
 	const longest = 128

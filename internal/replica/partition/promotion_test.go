@@ -1,0 +1,49 @@
+package partition_test
+
+import (
+	"testing"
+
+	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/history"
+	"example.com/baton/internal/storage/record"
+)
+
+// catchUp commits a mark of all that the primary has saved.
+func (s *region) catchUp(east *region) {
+	to := s.push(east, 0)
+	s.settle(s.nodes...)
+	want(s, "the mark", s.commitMark(east, to), true)
+}
+
+func TestAWriteThatIsResentAfterAPromotionDoesNotRunInBothRegions(t *testing.T) {
+	east, west := loaded(t)
+	former := east.openID(east.set...)
+	west.catchUp(east)
+	west.promote()
+	west.run(30, west.nodes...)
+	west.set[0].incr(former, 1, 1).want(partition.Gone, "")
+
+	own := west.openID(west.set...)
+	west.epoch(partmap.Failover, west.set[1:])
+	west.run(30, west.nodes...)
+	want(t, "the turn of an id from since the promotion", west.set[1].incr(own, 1, 1).turn, partition.Runs)
+}
+
+func TestAPromotedStandbysOwnerBeatsLaterOnesOfTheFormerPrimary(t *testing.T) {
+	east, west := loaded(t)
+	primary := east.set[0]
+	first := primary.claim().Owner
+	markMs := primary.request(new(bell)).NowMs
+	primary.saved(primary.HoldForArchive(record.Consumer{Name: history.StandbyName}, markMs, primary.request(new(bell))))
+	west.catchUp(east)
+	west.promote()
+	west.run(100, west.nodes...)
+	promoted := west.set[0].claim().Owner
+
+	east.run(1000, east.nodes...)
+	want(t, "the former primary's clock is later", primary.request(new(bell)).NowMs > west.set[0].request(new(bell)).NowMs, true)
+	if second, third := primary.claim().Owner, primary.claim().Owner; first >= second || second >= third || third >= promoted {
+		t.Errorf("the former primary gave %d, %d and %d, and its successor %d", first, second, third, promoted)
+	}
+}
