@@ -33,7 +33,8 @@ type Hall struct {
 	uploads  *allowance.Allowance
 	Office   pubsub.Office
 	Accepted atomic.Uint64
-	blocked  atomic.Int64 // clients in a blocking pop
+	LastID   atomic.Uint64 // of a connection
+	blocked  atomic.Int64  // clients in a blocking pop
 
 	unconfirmed pubsub.Unconfirmed
 	relatives   atomic.Int32 // how many Config.Relatives there are
@@ -78,7 +79,7 @@ func (g *Hall) LoginOf(user, password string) link.Login {
 
 // ServePipe takes a client of the node that the gateway is in.
 func (g *Hall) ServePipe(end *loop.PipeEnd, state *command.Client, password string, inDoubt pubsub.Doubts) {
-	state.ID = g.Accepted.Add(1)
+	state.ID = g.nextID()
 	c := newClient(g.Workers[state.ID%uint64(len(g.Workers))], g.plainPort, state.ID, state.Addr)
 	c.state, c.call.Client, c.desk.password = state, state, password
 	c.out.Proto = state.Labels().Proto
@@ -95,12 +96,17 @@ const stuckTime = 5 * time.Second
 
 // Welcome takes a new connection, which has come through a door.
 func (g *Hall) Welcome(conn host.Conn, asCluster bool, d *pubsub.Door) {
-	c := g.clientFor(conn, asCluster, g.Accepted.Add(1))
+	c := g.clientFor(conn, asCluster, g.nextID())
 	g.seat(c, conn, func() {
 		c.attach(conn)
 		c.advanceTrail()
 	})
 	c.worker.Do(d.Pass())
+}
+
+func (g *Hall) nextID() uint64 {
+	g.Accepted.Add(1)
+	return g.LastID.Add(1)
 }
 
 func (g *Hall) clientFor(raw host.Conn, asCluster bool, id uint64) *client {

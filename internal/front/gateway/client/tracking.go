@@ -38,6 +38,7 @@ type tracker struct {
 	reader  *tracking.Reader // nil if it is only a target
 	account *queue.Account   // in whose table that is
 	target  *client          // of its REDIRECT, or nil
+	parted  bool             // from that, since one of them has changed its user
 	relayed *tracking.Reader // nil unless it is a target
 	// uses are those of its open transaction or blocked command, which count only once that has its reply's place.
 	uses     []use
@@ -265,9 +266,19 @@ func reads(spec *command.Spec) bool {
 	return spec.Scope == command.Script || spec.Scope == command.Keyed && !spec.Write
 }
 
+func hasTooManyKeys(spec *command.Spec, args [][]byte) bool {
+	count := 0
+	for range spec.Keys(args) {
+		if count++; count > maxUses {
+			return true
+		}
+	}
+	return false
+}
+
 // prepare has the keys that a command reads watched, and returns until when that is worth waiting for.
 func (c *client) prepare(spec *command.Spec, args [][]byte) (until host.Instant) {
-	if !reads(spec) || len(args) > maxUses || c.state.Readmit(spec, args) != "" {
+	if !reads(spec) || hasTooManyKeys(spec, args) || c.state.Readmit(spec, args) != "" {
 		return 0
 	}
 	for key := range spec.Keys(args) {
@@ -333,7 +344,7 @@ func (t *tracker) addUses(spec *command.Spec, args [][]byte) {
 	u := use{reads: reads(spec) && c.state.Tracking.TracksNext(), writes: spec.Write && !spec.Publishes(), unheard: unheard}
 	switch {
 	case !u.reads && !u.writes || len(t.uses) > maxUses:
-	case spec.Name == "flushall" || spec.Name == "flushdb" || len(args) > maxUses:
+	case spec.Name == "flushall" || spec.Name == "flushdb" || hasTooManyKeys(spec, args):
 		t.uses = append(t.uses, use{})
 	default:
 		for key := range spec.Keys(args) {
@@ -380,6 +391,12 @@ func (t *tracker) Mark() any {
 	c.tail.Marked = true
 	return c.tail
 }
+
+// Now implements tracking.Conn.
+func (t *tracker) Now() host.Instant { return t.client.worker.Now }
+
+// RunBy implements tracking.Conn.
+func (t *tracker) RunBy(at host.Instant) { t.client.task.RunBy(at) }
 
 // MayBeWriting implements tracking.Conn.
 func (t *tracker) MayBeWriting() bool { return t.client.pending > t.client.reads }
@@ -432,12 +449,12 @@ func (t *tracker) give() {
 		return
 	}
 	start := len(c.out.Buf)
-	if keys, due := t.reader.Take(); due && t.target != nil {
+	if keys, due := t.reader.Take(c.answeredAt); due && t.target != nil {
 		t.relay(keys)
 	} else if due && c.out.Resp3() {
 		keys.Push(&c.out.Writer)
 	}
-	if keys, due := t.relayed.Take(); due && (c.out.Resp3() || c.state.Subscribed) {
+	if keys, due := t.relayed.Take(c.answeredAt); due && (c.out.Resp3() || c.state.Subscribed) {
 		keys.Push(&c.out.Writer)
 	}
 	if pushes := c.out.Buf[start:]; len(pushes) > 0 {

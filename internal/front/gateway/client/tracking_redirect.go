@@ -15,7 +15,7 @@ func (c *client) findTarget(id uint64) (target *client, found bool) {
 }
 
 func (t *tracker) redirect(target *client) {
-	if t.target = target; target != nil {
+	if t.target, t.parted = target, false; target != nil {
 		target.worker.Do(target.becomeTarget)
 	}
 }
@@ -37,13 +37,19 @@ func (c *client) redirects() bool {
 	return c.tracker != nil && (c.tracker.relayed != nil || c.tracker.target != nil)
 }
 
-// relay passes an invalidation to the target, or tells the client that that has gone.
+// relay passes an invalidation to the target, or tells the client that that has gone. A target that no longer has the
+// client's user may not know the keys, so it gets a null, and counts as gone from then on.
 func (t *tracker) relay(keys tracking.Invalidation) {
 	c, target := t.client, t.target
 	switch {
-	case c.worker.Hall.Roster.Find(target.state.ID) == target:
+	case !t.parted && c.worker.Hall.Roster.Find(target.state.ID) == target:
+		user := c.state.Labels().User
+		t.parted = target.state.Labels().User != user
 		target.worker.Do(func() {
-			if target.isTarget() && !target.Closing() {
+			if target.state.Labels().User != user {
+				keys = nil
+			}
+			if target.isTarget() && target.account != nil && !target.Closing() {
 				target.tracker.relayed.Relay(keys)
 			}
 		})

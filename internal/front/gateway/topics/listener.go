@@ -221,7 +221,7 @@ func (l *listener) run() {
 		}
 		l.mindGrant(f, active.Grant)
 		l.briefStandbys(f)
-		l.mindWatches(f, refresh)
+		l.mindWatches(f, active.Nowhere(), refresh)
 		switch l.task.RunBy(l.refreshAt); {
 		case active.Nowhere() && a.FollowsMap() && a.Level >= format.Level5 && f.pass.Signature == 0:
 			l.askForPass(p)
@@ -340,6 +340,7 @@ func (l *listener) actOn(from *link.Link, n *pubsub.Notice) (done bool) {
 		if n.Signature != 0 {
 			f.pass = n.Pass()
 		}
+		f.byNode = true
 		f.answer(n.Ask)
 		l.assure(f, n.Ask)
 	case n.Word == pubsub.Flushed:

@@ -12,7 +12,7 @@ import (
 
 // silentTime is how long a watched feed may leave an ask unanswered. Others may be writing to a partition that this
 // gateway cannot reach, so its watchers are then told that they have missed something. A failover takes less.
-const silentTime = 2 * time.Second
+const silentTime = 1750 * time.Millisecond
 
 // Watch is the gateway's own subscription to key events. Nobody counts it as a subscriber, and it outlasts a gap.
 type Watch struct {
@@ -40,6 +40,7 @@ type assurance struct {
 	assured  uint64       // the last ask that was answered, or 0 since a gap
 	wanted   uint64       // the ask that must be
 	dueSince host.Instant // since when an answer has been awaited, or 0
+	byNode   bool         // that answer was a node's, and not the map's word that the database is unused
 	unsure   []*Watch     // of its own topics, those that are later than assured
 }
 
@@ -134,10 +135,14 @@ func (l *listener) assure(f *feed, ask uint64) {
 }
 
 // mindWatches is run's part for a feed.
-func (l *listener) mindWatches(f *feed, refresh bool) {
+func (l *listener) mindWatches(f *feed, unused, refresh bool) {
 	if f.watches == 0 {
 		f.assurance = assurance{}
 		return
+	}
+	if unused && f.byNode { // a promotion, restore or recovery has lost the database, and its keys with it
+		f.byNode = false
+		l.doubt(f)
 	}
 	if refresh {
 		l.expect(f)

@@ -1,14 +1,21 @@
 package tracking
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/platform/host"
 )
 
 // Past so many bytes, a null takes the place of the invalidations that wait for one connection. Those of reads may have more,
 // since the table bounds them too. Each counts noteBytes besides its key.
 const maxReadNoteBytes, maxBroadcastNoteBytes, noteBytes = 8 << 20, 256 << 10, 40
+
+// aheadTime is how long an invalidation waits for its turn before it is sent ahead as well. The client may already have the
+// key, and a pop in an outage has no reply for as long as that lasts.
+const aheadTime = 250 * time.Millisecond
 
 // notes is the invalidations that a connection has yet to be sent, oldest first.
 type notes struct {
@@ -21,6 +28,9 @@ type batch struct {
 	mark any // nil once its turn has come
 	null bool
 	keys []note
+	// lookedAt is when it was made, or last looked at for sending ahead. So many of its keys have been, or its null.
+	lookedAt host.Instant
+	sent     int
 }
 
 type note struct {
@@ -30,7 +40,7 @@ type note struct {
 
 func (r *Reader) lastBatch() *batch {
 	if mark := r.conn.Mark(); len(r.batches) == 0 || r.batches[len(r.batches)-1].mark != mark {
-		r.batches = append(r.batches, batch{mark: mark})
+		r.batches = append(r.batches, batch{mark: mark, lookedAt: r.conn.Now()})
 	}
 	return &r.batches[len(r.batches)-1]
 }
@@ -48,7 +58,7 @@ func (r *Reader) note(key string, unless write) {
 func (r *Reader) noteNull() {
 	b := r.lastBatch()
 	r.empty(b)
-	b.null = true
+	b.null, b.sent = true, 0
 }
 
 func (n *notes) empty(b *batch) {
@@ -71,26 +81,49 @@ func (r *Reader) Pass(mark any) {
 // Invalidation names some keys, or with none means all.
 type Invalidation []string
 
-// Take returns one for all whose turn has come, if there are any. It accepts a nil reader.
-func (r *Reader) Take() (keys Invalidation, due bool) {
+// Take returns one for all whose turn has come, if there are any, and for those that are to go ahead. A reply that has
+// been given since they last did may have brought an old value, so they then go again. It accepts a nil reader.
+func (r *Reader) Take(answeredAt host.Instant) (keys Invalidation, due bool) {
 	if r == nil {
 		return nil, false
 	}
-	null, n := false, 0
-	for ; n < len(r.batches) && r.batches[n].mark == nil; n++ {
-		b := &r.batches[n]
-		for _, k := range b.keys {
-			if !r.wrote(k.unless) {
-				keys = append(keys, k.key)
-			}
+	null, passed, now := false, 0, r.conn.Now()
+	for i := range r.batches {
+		b := &r.batches[i]
+		hasTurn := i == passed && b.mark == nil
+		if !hasTurn && now < b.lookedAt.Add(aheadTime) {
+			continue
 		}
-		null = null || b.null
-		r.empty(b)
+		if hasTurn || answeredAt >= b.lookedAt {
+			b.sent = 0
+		}
+		if b.null {
+			null, b.sent = null || b.sent == 0, 1
+		} else {
+			keys, b.sent = r.appendOthers(keys, b.keys[b.sent:]), len(b.keys)
+		}
+		if b.lookedAt = now; hasTurn {
+			r.empty(b)
+			passed++
+		}
 	}
-	if r.batches = slices.Delete(r.batches, 0, n); null {
+	if r.batches = slices.Delete(r.batches, 0, passed); len(r.batches) > 0 {
+		r.conn.RunBy(slices.MinFunc(r.batches, func(a, b batch) int { return cmp.Compare(a.lookedAt, b.lookedAt) }).lookedAt.Add(aheadTime))
+	}
+	if null {
 		return nil, true
 	}
 	return keys, keys != nil
+}
+
+// appendOthers leaves out the reader's own writes.
+func (r *Reader) appendOthers(keys Invalidation, notes []note) Invalidation {
+	for _, n := range notes {
+		if !r.wrote(n.unless) {
+			keys = append(keys, n.key)
+		}
+	}
+	return keys
 }
 
 // Relay queues one that another connection has redirected here.
@@ -103,8 +136,21 @@ func (r *Reader) Relay(keys Invalidation) {
 	}
 }
 
-// Push writes it. In RESP2 it is a message, for a connection that has subscriptions.
+// Push writes it, with a push for each key, as Redis does for reads. redis-py gives up on a push once two of its keys
+// belong to one cached reply.
 func (keys Invalidation) Push(w *resp.Writer) {
+	if keys == nil {
+		beginPush(w)
+		w.Null()
+	}
+	for _, key := range keys {
+		beginPush(w)
+		w.Strings(key)
+	}
+}
+
+// beginPush begins a message in RESP2, which is for a connection that has subscriptions.
+func beginPush(w *resp.Writer) {
 	if w.Resp3() {
 		w.Push(2)
 		w.BulkString("invalidate")
@@ -112,10 +158,5 @@ func (keys Invalidation) Push(w *resp.Writer) {
 		w.Push(3)
 		w.BulkString("message")
 		w.BulkString("__redis__:invalidate")
-	}
-	if keys == nil {
-		w.Null()
-	} else {
-		w.Strings(keys...)
 	}
 }

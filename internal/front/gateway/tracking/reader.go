@@ -19,6 +19,9 @@ const keptWrites = 256
 type Conn interface {
 	// Mark returns its last reply that is not in the output yet, or nil. It must call Pass once that is.
 	Mark() any
+	// Now returns its worker's time, and RunBy has it call Take no later than some time.
+	Now() host.Instant
+	RunBy(host.Instant)
 	// MayBeWriting reports whether it has a write that is unanswered.
 	MayBeWriting() bool
 	// MayHear reports whether its user may know of a key event.

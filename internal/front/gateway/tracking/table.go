@@ -4,7 +4,8 @@
 // so none is lost to a failover or a move, and a node needs to know nothing of the readers. Three rules keep a cache right:
 //
 //  1. A read is remembered only if the watch covers its key as it starts. Otherwise it is cancelled at once.
-//  2. An invalidation stands behind the replies of all the commands that had started when it came (notes.go).
+//  2. An invalidation stands behind the replies of all the commands that had started when it came. If those are slow,
+//     it is sent ahead of them too (notes.go).
 //  3. Whoever may have missed one is told to forget all that it could be about. That is done by name where the names are
 //     known, since some libraries fail at the null that empties a cache.
 //
