@@ -5,7 +5,7 @@ import time
 
 import redis
 
-gateway = redis.Redis.from_url(sys.argv[1])
+gateway = redis.Redis.from_url(sys.argv[1], socket_timeout=15)  # or it waits for good for a machine that was reset
 cursor = "0"
 while True:  # sending a batch's cursor back acknowledges the batch
     try:

@@ -28,6 +28,9 @@ CREATE TABLE IF NOT EXISTS baton_members ( -- of hashes, sets and sorted sets
     PRIMARY KEY (partition, id, member_id), FOREIGN KEY (partition, id) REFERENCES baton_keys ON DELETE CASCADE);
 """
 
+# Without these, a connection to a machine that has been reset stays silent for two hours.
+TIMEOUTS: dict[str, Any] = {"connect_timeout": 10, "keepalives_idle": 5, "keepalives_interval": 2, "tcp_user_timeout": 15_000}
+
 
 def apply_change(db: Database, line: Line) -> None:
     def raw(text: str) -> bytes:
@@ -63,14 +66,22 @@ def drop_partition(db: Database, partition: int) -> None:
     db.execute("DELETE FROM baton_keys WHERE partition = %s", (partition,))
 
 
+def claim(db: Database, batch: dict[int, list[Line]]) -> None:
+    """Gives each partition a row that no deposed process has locked. One that froze in a batch would keep its locks for good."""
+    partitions, tokens = list(batch), [max(line["token"] for line in lines) for lines in batch.values()]
+    history = batch[partitions[0]][0]["history"]
+    if db.execute("SELECT 1 FROM baton_partitions WHERE history <> %s", (history,)).fetchone():
+        sys.exit("these tables hold another cluster's keys: drop them or use another database, and run baton forget on this name")
+    db.execute("""SELECT pg_terminate_backend(pid) FROM unnest(%s::int[], %s::numeric[]) AS mine (partition, token)
+        JOIN baton_partitions p USING (partition) JOIN pg_stat_activity ON backend_xid = p.xmax WHERE p.token < mine.token""", (partitions, tokens))
+    db.execute("""INSERT INTO baton_partitions SELECT unnest(%s::int[]), %s EXCEPT SELECT partition, history FROM baton_partitions
+        ORDER BY 1 ON CONFLICT DO NOTHING""", (partitions, history))
+
+
 def apply_partition(db: Database, partition: int, lines: list[Line]) -> None:
     # This locks the partition's row until the commit, so a process that it has deposed cannot write in between.
-    [(history, token, seq)] = db.execute(
-        "INSERT INTO baton_partitions AS p VALUES (%s, %s) ON CONFLICT (partition) DO UPDATE SET seq = p.seq RETURNING history, token, seq",
-        (partition, lines[0]["history"]))
+    [(token, seq)] = db.execute("SELECT token, seq FROM baton_partitions WHERE partition = %s FOR UPDATE", (partition,))
     for line in lines:
-        if line["history"] != history:
-            sys.exit("these tables hold another cluster's keys: drop them, or give this cluster a database of its own")
         if line["token"] < token:
             continue
         token = line["token"]
@@ -88,7 +99,8 @@ def apply_partition(db: Database, partition: int, lines: list[Line]) -> None:
 
 
 def main() -> None:
-    db = psycopg.connect(sys.argv[1], autocommit=True)  # on any error it exits, and baton follow starts it again
+    # On any error it exits, and baton follow starts it again.
+    db = psycopg.connect(sys.argv[1], autocommit=True, client_encoding="utf8", **TIMEOUTS)
     db.execute(SCHEMA)
     batch: dict[int, list[Line]] = {}
     for text in sys.stdin.buffer:
@@ -98,6 +110,8 @@ def main() -> None:
         if line["type"] != "batch":
             batch.setdefault(line["partition"], []).append(line)
             continue
+        if batch:
+            claim(db, batch)
         with db.pipeline(), db.transaction():
             for partition in sorted(batch):  # in one order, so that two processes cannot deadlock
                 apply_partition(db, partition, batch[partition])

@@ -6,7 +6,8 @@ import { Redis } from "ioredis";
 const print = (/** @type {string} */ line) =>
   new Promise((done, fail) => process.stdout.write(line + "\n", (error) => (error ? fail(error) : done(null))));
 
-const gateway = new Redis(process.argv[2], { maxRetriesPerRequest: null });
+// Without the timeout it waits for good for a machine that was reset.
+const gateway = new Redis(process.argv[2], { maxRetriesPerRequest: null, socketTimeout: 15_000 });
 
 /** A call is safe to repeat. After a broken connection ioredis does that itself.
  * @param {string} cursor */

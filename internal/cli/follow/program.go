@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/cenkalti/backoff/v5"
 )
@@ -19,13 +20,15 @@ import (
 var shell = "/bin/sh"
 
 // programSink writes each batch to a program, then a line that ends it, and waits for "ack NUMBER".
-// A program that exits is started again, and gets the whole batch again.
+// A program that exits or stays silent is started again, and gets the whole batch again.
 type programSink struct {
 	argv           []string
 	stdout, stderr io.Writer
 
-	mu      sync.Mutex // held by Send
-	running *process
+	mu sync.Mutex // held by Send
+	// patience is how long it may be silent. That doubles each time, so a program that is merely slow gets through.
+	patience time.Duration
+	running  *process
 }
 
 type process struct {
@@ -41,7 +44,7 @@ type process struct {
 // NewProgram returns a Sink that runs a program. What that prints, besides acknowledgements, is passed on.
 func NewProgram(argv []string, stdout, stderr io.Writer) (Sink, error) {
 	_, err := exec.LookPath(argv[0])
-	return &programSink{argv: argv, stdout: stdout, stderr: stderr}, err
+	return &programSink{argv: argv, stdout: stdout, stderr: stderr, patience: sendTimeout}, err
 }
 
 func (p *programSink) Send(ctx context.Context, b Batch) (err error) {
@@ -60,7 +63,10 @@ func (p *programSink) Send(ctx context.Context, b Batch) (err error) {
 	}()
 	// An acknowledgement counts only once the whole batch is written, and then even if the program has exited.
 	var acks chan int64
+	overdue := time.NewTimer(p.patience)
+	defer overdue.Stop()
 	for silent := r.silent; ; {
+		what := "stopped"
 		select {
 		case err := <-written:
 			if acks = r.acks; err == nil {
@@ -70,6 +76,8 @@ func (p *programSink) Send(ctx context.Context, b Batch) (err error) {
 			return checkAck(number, b)
 		case <-r.exited:
 		case <-silent:
+		case <-overdue.C:
+			what, p.patience = fmt.Sprintf("gave no ack in %s, and was stopped", p.patience), 2*p.patience
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -77,7 +85,7 @@ func (p *programSink) Send(ctx context.Context, b Batch) (err error) {
 		if r.stop(); len(r.acks) > 0 && (acks != nil || <-written == nil) {
 			return checkAck(<-r.acks, b)
 		}
-		return fmt.Errorf("%s stopped: %v", p.argv[0], r.cmd.ProcessState)
+		return fmt.Errorf("%s %s: %v", p.argv[0], what, r.cmd.ProcessState)
 	}
 }
 
