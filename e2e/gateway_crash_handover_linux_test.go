@@ -22,7 +22,7 @@ import (
 
 // A watch holds the connection at the old gateway.
 func TestACrashOfARetiredGatewayKeepsAConnectionThatPops(t *testing.T) {
-	_, g := replaceable(t, "--supervise")
+	_, g := replaceable(t, "--supervise", "--hide-crashes=false")
 	ctx, app, pid := t.Context(), steadfast(t, redis.Options{Addr: g.Addr}), servingPid(t, g)
 	noError(t, app.RPush(ctx, "jobs", 1).Err())
 	noError(t, app.LPop(ctx, "jobs").Err())
@@ -111,7 +111,7 @@ func TestACrashInAHandoverLosesNoPoppedElement(t *testing.T) {
 	for _, victims := range []string{"old", "new", "old and new"} {
 		t.Run(victims, func(t *testing.T) {
 			t.Parallel()
-			c, g := replaceable(t, "--supervise")
+			c, g := replaceable(t, "--supervise", "--hide-crashes=false")
 			// A gateway that has retired drains its last connections if its successor crashes.
 			crew, random := poppers(t, c, g, victims != "old"), rand.New(rand.NewPCG(1, 2))
 			for i := range 4 {

@@ -36,7 +36,7 @@ func crashAs(t *testing.T, g *testcluster.Gateway, login redis.Options, meanwhil
 }
 
 func TestAHiddenCrashKeepsBusyConnectionsAndRunsEachWriteOnce(t *testing.T) {
-	c, g := replaceable(t, "--supervise", "--hide-crashes")
+	c, g := replaceable(t, "--supervise")
 	ctx, crew := t.Context(), newCrew(t)
 	for i := range 8 {
 		options := redis.Options{Addr: g.Addr, Protocol: 2 + i%2, DB: i / 6}

@@ -15,7 +15,7 @@ import (
 )
 
 func TestAPopOutlivesACrashInAGatewaysFirstSecond(t *testing.T) {
-	_, g := replaceable(t, "--supervise")
+	_, g := replaceable(t, "--supervise", "--hide-crashes=false")
 	ctx, app := t.Context(), steadfast(t, redis.Options{Addr: g.Addr})
 	noError(t, app.RPush(ctx, "jobs", 0, 1, 2).Err())
 	for i := range 3 {

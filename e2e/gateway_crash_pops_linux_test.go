@@ -16,7 +16,7 @@ import (
 
 // Each worker has a queue of its own, and must get every job of that once and in order. Its client never resends.
 func TestASupervisedGatewaysCrashLosesNoPoppedElement(t *testing.T) {
-	c, g := replaceable(t, "--supervise")
+	c, g := replaceable(t, "--supervise", "--hide-crashes=false")
 	ctx, crew := t.Context(), newCrew(t)
 	feeder := steadfast(t, redis.Options{Addr: succeeds(c.StartGateway(ctx, "--timeout=30s"))(t).Addr})
 	noError(t, feeder.XGroupCreateMkStream(ctx, "stream", "g", "$").Err())

@@ -34,7 +34,7 @@ With rings of a fixed 256 KiB, and the plain gateway first in each round:
 
 With 512 idle connections a kill takes 70 to 90 ms. Growing the table of descriptors in one step, before they arrive, did not shorten that: 82 to 100.
 
-So it hides the kill, and costs nothing that shows without pipelines, but 19% with them. The aim was a tenth, so it is off by default, but for [connections that pop](bugs/a-gateways-crash-lost-popped-elements.md).
+So it hides the kill, and costs nothing that shows without pipelines, but 19% with them. The aim was a tenth, so it was off by default, but for [connections that pop](bugs/a-gateways-crash-lost-popped-elements.md). It is now on, since [Celery lost tasks without it](bugs/celery-ran-a-task-twice-at-a-gateways-crash.md).
 A likely cause is that a busy connection goes round all of its rings, at the cost of page faults and cache misses. The rings now start at 16 and 4 KiB, and double as needed. That has not been measured.
 
 ## Trails across releases

@@ -4,7 +4,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/baton/internal/cli/serve"
-	"example.com/baton/internal/cli/settings"
 )
 
 func newGatewayCommand() *cobra.Command {
@@ -25,18 +24,15 @@ and a certificate (--tls-cert and --tls-key) or else --allow-plaintext.
 On SIGINT or SIGTERM it answers the commands that have begun before it exits.
 
 To upgrade a gateway with no client noticing, run it with --handover PATH, and start
-the new one with the same path. With --supervise, SIGUSR2 does that.`,
+the new one with the same path. With --supervise, SIGUSR2 does that, and on Linux
+connections also outlive a crash.`,
 		Example: `  baton gateway --addr 127.0.0.1:7000-7003
   baton gateway --addr 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000 \
       --listen 10.0.1.5:6379 --users-file /etc/baton/users \
       --tls-ca ca.pem --tls-cert gateway.pem --tls-key gateway.key`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			memory, err := settings.Load(cmd.Flags())
-			if err != nil {
-				return err
-			}
-			return exitSoon(serve.RunGateway(cmd.Context(), &s, memory, version(), cmd.ErrOrStderr()))
+			return exitSoon(serve.RunGateway(cmd.Context(), &s, version(), cmd.ErrOrStderr()))
 		},
 	}
 	s.Declare(cmd.Flags())

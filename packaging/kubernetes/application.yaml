@@ -34,7 +34,8 @@ spec:
             - --tls-cert=/etc/baton/gateway.pem
             - --tls-key=/etc/baton/gateway.key
             - --allow-plaintext # for the application, on loopback
-            # With a supervisor, a crash of the gateway loses no element that the application has popped.
+            # With a supervisor, the application's connections outlive a crash of the gateway. But if the container
+            # runs out of memory, Kubernetes kills both, unless the kubelet has singleProcessOOMKill.
             - --supervise
             - --handover=/run/baton-gateway/handover
             - --workers=1

@@ -19,7 +19,9 @@ func keeperAt(t *testing.T, stores *Stores) *Keeper {
 		t.Cleanup(func() { _, _ = file.Close(), ends[i].Close() })
 	}
 	go stores.Open(ends[0], nil).Collect(func() {})
-	return must(NewKeeper(ends[1], 2, new(Ports)))
+	k := must(NewKeeper(ends[1], new(Ports)))
+	must(0, k.Begin(2))
+	return k
 }
 
 func TestOnlyOneClaimOfAConnectionSucceeds(t *testing.T) {

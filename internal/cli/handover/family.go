@@ -118,8 +118,24 @@ func (r *relative) answer(question *survey) {
 
 // loadScript notes that the relative has it, or sending it back would undo a flush there.
 func (r *relative) loadScript(m *message) {
-	r.scripts.Store(scriptKey(script.Hash(m.Script), m), true)
+	r.noteScript(scriptKey(script.Hash(m.Script), m))
 	r.family.Gateway.Scripts().Restore(m.Owner, !m.Evaled, m.Script)
+}
+
+func (r *relative) noteScript(key string) (had bool) {
+	if k := r.family.Keeper; k != nil {
+		k.exchanged.Store(key, true)
+	}
+	_, had = r.scripts.Swap(key, true)
+	return had
+}
+
+// LeaveScripts gives the successor, if there is one, those that it has not had. The gateway must have stopped.
+func (f *Family) LeaveScripts() {
+	if next := f.successor.Load(); next != nil {
+		_ = next.wire.SetWriteDeadline(time.Now().Add(startTime))
+		_ = next.sendScripts() // if it fails, the successor is gone
+	}
 }
 
 func (r *relative) sendScripts() error {
@@ -127,7 +143,7 @@ func (r *relative) sendScripts() error {
 	defer r.sending.Unlock()
 	for s := range r.family.Gateway.Scripts().All() {
 		m := &message{Script: s.Source, Owner: s.Owner, Evaled: !s.Lasting}
-		if _, had := r.scripts.Swap(scriptKey(s.SHA1, m), true); had {
+		if had := r.noteScript(scriptKey(s.SHA1, m)); had {
 			continue
 		}
 		if err := r.wire.say(m); err != nil {

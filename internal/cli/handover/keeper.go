@@ -34,8 +34,11 @@ type Keeper struct {
 
 	wire       wire
 	supervisor string // its name, or "" if it is of an earlier release, which knows no claims
+	accepted   []byte
 	folder     string
 	file       system.Descriptor // of the memory
+
+	exchanged sync.Map // the scripts that have gone to a relative or come from one, by scriptKey
 
 	briefingMu sync.Mutex
 	briefing   string // the last that was kept
@@ -56,7 +59,7 @@ func (l Leavings) hold(p *port, socket system.Descriptor) {
 }
 
 // NewKeeper takes what the supervisor has kept, and gives ports their share.
-func NewKeeper(conn *net.UnixConn, connections int, ports *Ports) (*Keeper, error) {
+func NewKeeper(conn *net.UnixConn, ports *Ports) (*Keeper, error) {
 	k := &Keeper{
 		Left: Leavings{}, Offers: make(chan Leavings), Stopping: make(chan struct{}), wire: wire{UnixConn: conn},
 		folder: fmt.Sprintf("%d.%d/", time.Now().UnixNano(), os.Getpid()), names: map[*trail.Trail]Role{}, answers: map[uint64]chan bool{},
@@ -66,8 +69,8 @@ func NewKeeper(conn *net.UnixConn, connections int, ports *Ports) (*Keeper, erro
 		if err != nil {
 			return nil, err
 		} else if m.Port == nil {
-			k.supervisor = m.Supervisor
-			break
+			k.supervisor, k.accepted = m.Supervisor, m.Accepted
+			return k, nil
 		}
 		if slices.Contains(roles, m.Port.Role) {
 			ports.hold(m.Port.Role, m.Port.Addr, socket)
@@ -75,20 +78,37 @@ func NewKeeper(conn *net.UnixConn, connections int, ports *Ports) (*Keeper, erro
 			k.Left.hold(m.Port, socket)
 		}
 	}
+}
+
+// Accepted returns what was last given to KeepAccepted, if this gateway follows a crash. It accepts nil.
+func (k *Keeper) Accepted() []byte {
+	if k == nil {
+		return nil
+	}
+	return k.accepted
+}
+
+// KeepAccepted is given the gateway's settings once it serves, and after each reload, even one that it has refused.
+func (k *Keeper) KeepAccepted(settings []byte) {
+	_ = k.wire.say(&message{Accepted: settings}) // a supervisor that does not hear it keeps nothing
+}
+
+// Begin makes room for the trails. The rest of its methods come after this.
+func (k *Keeper) Begin(connections int) error {
 	file, err := system.SharedMemory()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if k.Memory, err = trail.Create(sharedFile(file), connections); err != nil {
 		file.Close()
-		return nil, err
+		return err
 	}
 	k.file = file
 	for _, folder := range k.Left.byAge() {
 		k.briefing = cmp.Or(k.Left[folder].held[Role(folder+trailsName)].addr, k.briefing)
 	}
 	go k.listen()
-	return k, cmp.Or(k.wire.say(&message{Hello: &hello{Pid: os.Getpid()}}), k.keepTrails())
+	return cmp.Or(k.wire.say(&message{Hello: &hello{Pid: os.Getpid()}}), k.keepTrails())
 }
 
 func (k *Keeper) listen() {

@@ -62,7 +62,10 @@ func (k *Keeper) Salvage(ctx context.Context, g *gateway.Gateway, left Leavings,
 	var compiling sync.WaitGroup // beside the questions to the nodes, whose time is short
 	compiling.Go(func() {
 		for _, s := range scripts {
-			g.Scripts().Restore(script.Owner(s.Owner), s.Lasting, s.Source)
+			key := scriptKey(script.Hash(s.Source), &message{Owner: script.Owner(s.Owner), Evaled: !s.Lasting})
+			if _, had := k.exchanged.Load(key); !had { // or it would undo a flush here
+				g.Scripts().Restore(script.Owner(s.Owner), s.Lasting, s.Source)
+			}
 		}
 	})
 	for _, o := range orphans {

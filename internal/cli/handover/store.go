@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.com/baton/internal/platform/system"
 )
@@ -26,8 +27,23 @@ import (
 type Stores struct {
 	name string // of the supervisor
 
-	mu  sync.Mutex // guards what each store holds, too
-	all []*Store   // oldest first
+	mu       sync.Mutex // guards what each store holds, too
+	all      []*Store   // oldest first
+	accepted acceptance
+}
+
+// acceptance is the settings that a gateway has last accepted.
+type acceptance struct {
+	settings []byte
+	by       *Store
+	at       time.Time
+}
+
+// AcceptedAt returns when a gateway last started with its files, or reloaded them.
+func (all *Stores) AcceptedAt() time.Time {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return all.accepted.at
 }
 
 // NewStores returns none.
@@ -43,19 +59,24 @@ type Store struct {
 	offers      chan struct{} // has one if there may be more to offer its gateway
 }
 
-// Open begins the store of a gateway that is starting. If it replaces one, it gets that one's ports.
+// Open begins the store of a gateway that is starting. If it replaces one, it gets that one's ports, and the
+// settings that were last accepted.
 func (all *Stores) Open(conn *net.UnixConn, replaced *Store) *Store {
 	s, unclaimed := &Store{stores: all, wire: wire{UnixConn: conn}, offers: make(chan struct{}, 1)}, new(Ports)
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	all.all = append(all.all, s)
+	var settings []byte
 	if replaced != nil {
+		if settings = all.accepted.settings; settings != nil {
+			all.accepted.by = s
+		}
 		s.ports.held, replaced.ports.held = replaced.ports.held, nil
 		if !replaced.Claims() {
 			unclaimed.held, replaced.rest.held = replaced.rest.held, nil
 		}
 	}
-	go s.offer(unclaimed, s.offers)
+	go s.offer(unclaimed, settings, s.offers)
 	return s
 }
 
@@ -64,7 +85,7 @@ func (all *Stores) Open(conn *net.UnixConn, replaced *Store) *Store {
 func (s *Store) Claims() bool { return s.claims.Load() }
 
 // offer sends the gateway its ports and what others have left, and later what more of them leave.
-func (s *Store) offer(unclaimed *Ports, news <-chan struct{}) {
+func (s *Store) offer(unclaimed *Ports, settings []byte, news <-chan struct{}) {
 	s.sendCopies(&s.ports)
 	s.sendCopies(unclaimed)
 	unclaimed.Close()
@@ -76,7 +97,8 @@ func (s *Store) offer(unclaimed *Ports, news <-chan struct{}) {
 				s.sendCopies(&left.rest)
 			}
 		}
-		_ = s.wire.say(&message{Retired: true, Supervisor: s.stores.name}) // if the gateway has gone, Collect says so
+		_ = s.wire.say(&message{Retired: true, Supervisor: s.stores.name, Accepted: settings}) // if the gateway has gone, Collect says so
+		settings = nil
 	}
 }
 
@@ -125,13 +147,25 @@ func (s *Store) Collect(retired func()) {
 		case m.Hello != nil:
 			s.claims.Store(true)
 		case m.Retired:
+			s.accept(nil)
 			retired()
+		case m.Accepted != nil:
+			s.accept(m.Accepted)
 		default:
 			granted := s.change(m, socket)
 			if m.Claim != nil {
 				_ = s.wire.say(&message{Claimed: &claimed{m.Claim.Serial, granted}})
 			}
 		}
+	}
+}
+
+// accept is given nil once the gateway has retired, since a successor of an earlier release does not replace its settings.
+func (s *Store) accept(settings []byte) {
+	s.stores.mu.Lock()
+	defer s.stores.mu.Unlock()
+	if settings != nil || s.stores.accepted.by == s {
+		s.stores.accepted = acceptance{settings, s, time.Now()}
 	}
 }
 
@@ -195,12 +229,12 @@ func (s *Store) DropPorts() {
 	s.ports.Close()
 }
 
-// Leave offers the connections of a gateway that has ended to the others. If it has none, and another has the ports,
-// then that one has the scripts too.
-func (s *Store) Leave(succeeded bool) {
+// Leave offers the connections and scripts of a gateway that has ended to the others. One that has handed over to its
+// end has passed its scripts on.
+func (s *Store) Leave(handedOver bool) {
 	s.stores.mu.Lock()
 	defer s.stores.mu.Unlock()
-	if s.left = true; !s.Claims() || succeeded && len(s.rest.held) == 1 {
+	if s.left = true; !s.Claims() || handedOver && len(s.rest.held) == 1 {
 		s.rest.Close()
 		return
 	}

@@ -73,6 +73,9 @@ type message struct {
 	Vacated  *vacated `cbor:",omitempty"`
 	Released string   `cbor:",omitempty"` // what a store need keep no longer
 
+	// Accepted is a gateway's settings. It is set alone, or beside the Retired that ends the offer to one that follows a crash.
+	Accepted []byte `cbor:",omitempty" json:",omitempty"`
+
 	// Supervisor names one that takes claims. It is set beside Kept, and beside the Retired that ends an offer.
 	Supervisor string   `cbor:",omitempty" json:",omitempty"`
 	Claim      *claim   `cbor:",omitempty" json:",omitempty"` // beside the Port that is to be kept instead, if any

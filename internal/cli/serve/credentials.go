@@ -49,20 +49,38 @@ func (s *Settings) credentials(p *ports, log *slog.Logger) (*credentials, error)
 	return set, err
 }
 
+// logins is what the files of users and passwords hold.
+type logins struct {
+	Users     string
+	Passwords []string
+}
+
 func (c *Common) users() (auth.Users, error) {
-	users := auth.Users{}
+	l, err := c.logins()
+	if err != nil {
+		return nil, err
+	}
+	return c.usersOf(l)
+}
+
+func (c *Common) logins() (l logins, err error) {
 	if c.UsersFile != "" {
-		text, err := settings.ReadText(c.UsersFile.String())
-		if err != nil {
-			return nil, fmt.Errorf("users-file: %w", err)
+		if l.Users, err = settings.ReadText(c.UsersFile.String()); err != nil {
+			return l, fmt.Errorf("users-file: %w", err)
 		}
-		if users, err = auth.ParseUsers(text); err != nil {
+	}
+	l.Passwords, err = settings.SecretsOf("password", c.PasswordFile)
+	return l, err
+}
+
+func (c *Common) usersOf(l logins) (users auth.Users, err error) {
+	if users = (auth.Users{}); c.UsersFile != "" {
+		if users, err = auth.ParseUsers(l.Users); err != nil {
 			return nil, fmt.Errorf("users-file: %s: %w", c.UsersFile, err)
 		}
 	}
-	passwords, err := settings.SecretsOf("password", c.PasswordFile)
-	if len(passwords) > 0 {
-		err = users.SetPassword(passwords...)
+	if len(l.Passwords) > 0 {
+		err = users.SetPassword(l.Passwords...)
 	}
 	return users, err
 }

@@ -117,6 +117,7 @@ func (p *gatewayProcess) handOver(next *handover.Successor) error {
 func (p *gatewayProcess) retire(ctx context.Context, next *handover.Successor) {
 	const firstPause, longestPause = 5 * time.Millisecond, 500 * time.Millisecond
 	p.held.Close()
+	p.serves.Store(false)
 	p.leaveSupervisor(next)
 	p.log.Info(GatewayRetired, "successor", next.Pid)
 	// The successor has read the users afresh, and those that stay here must not keep what it would refuse them.

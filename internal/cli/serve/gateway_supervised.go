@@ -10,14 +10,9 @@ import (
 	"runtime"
 
 	"example.com/baton/internal/cli/handover"
-	"example.com/baton/internal/front/gateway"
 )
 
 // A supervised gateway's side of gateway_supervisor.go.
-
-func tellSupervisorToSendHangups() {
-	_, _ = os.Stdin.Write([]byte{0}) // an earlier release's supervisor gives no pipe
-}
 
 func unixConn(f *os.File) (*net.UnixConn, error) {
 	defer f.Close()
@@ -29,16 +24,16 @@ func unixConn(f *os.File) (*net.UnixConn, error) {
 	return own, nil
 }
 
-func (p *gatewayProcess) joinSupervisor(config *gateway.Config) (err error) {
+// joinSupervisor comes once the gateway listens for hangups.
+func (p *gatewayProcess) joinSupervisor() (err error) {
 	if !p.supervised {
 		return nil
 	}
+	_, _ = os.Stdin.Write([]byte{0}) // an earlier release's supervisor gives no pipe
 	p.supervisor, err = unixConn(os.NewFile(supervisorSocket, "supervisor"))
-	if err != nil || runtime.GOOS != "linux" && !p.HideCrashes {
-		return err
+	if err == nil && runtime.GOOS == "linux" {
+		p.family.Keeper, err = handover.NewKeeper(p.supervisor, &p.held)
 	}
-	p.family.Keeper, err = handover.NewKeeper(p.supervisor, config.MaxConnections, &p.held)
-	config.Keeper, config.KeepsAll = p.family.Keeper, p.HideCrashes
 	return err
 }
 

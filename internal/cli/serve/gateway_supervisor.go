@@ -123,6 +123,7 @@ type supervisor struct {
 	// wards may still run, and of those, serving have not retired.
 	wards, serving map[*ward]bool
 	shortLives     int
+	hungUpAt       time.Time
 }
 
 // supervise returns once ctx has ended, or no gateway is left that has not retired. It stops them all first.
@@ -136,6 +137,7 @@ func supervise(ctx context.Context, hangups chan os.Signal, log *slog.Logger) er
 		select {
 		case <-ctx.Done():
 		case <-hangups:
+			s.hungUpAt = time.Now()
 			for w := range s.wards {
 				w.reload()
 			}
@@ -156,18 +158,26 @@ func supervise(ctx context.Context, hangups chan os.Signal, log *slog.Logger) er
 
 func (s *supervisor) start(replaced *handover.Store) error {
 	w, err := startWard(s.quit, s.stores, replaced)
-	if err == nil {
-		forgetExited(s.wards)
-		s.wards[w], s.serving[w] = true, true
+	if err != nil {
+		return err
 	}
-	return err
+	forgetExited(s.wards)
+	s.wards[w], s.serving[w] = true, true
+	if replaced != nil && s.hungUpAt.After(s.stores.AcceptedAt()) { // the last one has crashed before it reloaded
+		w.reload()
+	}
+	return nil
 }
 
 // stop ends the wards. If one crashes in a stop that was asked for, another is started just to drain its connections.
 func (s *supervisor) stop(ctx context.Context) {
-	for tries := 1; s.stopWards() && ctx.Err() != nil && tries < mostShortLives; tries++ {
+	for tries := 1; ; tries++ {
+		crashed := s.stopWards()
+		if crashed == nil || ctx.Err() == nil || tries >= mostShortLives {
+			return
+		}
 		s.log.Error("the gateway has crashed while stopping, so another is started to answer its clients")
-		if err := s.start(nil); err != nil {
+		if err := s.start(crashed); err != nil {
 			s.log.Error("cannot start it", "error", err)
 			return
 		}
@@ -177,8 +187,8 @@ func (s *supervisor) stop(ctx context.Context) {
 	}
 }
 
-// stopWards reports whether one has crashed, and left connections.
-func (s *supervisor) stopWards() (left bool) {
+// stopWards returns the store of one that has crashed and left connections, or nil.
+func (s *supervisor) stopWards() (crashed *handover.Store) {
 	for w := range s.wards {
 		w.store.Stop()
 	}
@@ -187,9 +197,11 @@ func (s *supervisor) stopWards() (left bool) {
 		<-w.heard
 		w.store.DropPorts()
 		w.store.Leave(false)
-		left = left || !w.cmd.ProcessState.Success() && w.store.HasConnections()
+		if !w.cmd.ProcessState.Success() && w.store.HasConnections() {
+			crashed = w.store
+		}
 	}
-	return left
+	return crashed
 }
 
 // awaitClaims returns once the gateway has what others have left, or will never take it.
@@ -213,9 +225,12 @@ func (s *supervisor) noteQuit(ctx context.Context, q quitting) error {
 	delete(s.serving, q.ward)
 	succeeded := s.anyServing(func(w *ward) bool { return w.store.HasPorts() })
 	if q.ended && q.store.Claims() {
-		q.store.Leave(succeeded)
+		q.store.Leave(succeeded && q.cmd.ProcessState.Success())
 	} else if q.ended {
 		defer q.store.Leave(succeeded) // once a gateway that replaces it has its store
+	}
+	if served && (!q.ended || time.Since(q.began) >= shortLife) { // it has retired, or lived long
+		s.shortLives = 0
 	}
 	switch hadPorts := q.store.HasPorts(); {
 	case !served || succeeded || !hadPorts && len(s.serving) > 0:
@@ -227,8 +242,8 @@ func (s *supervisor) noteQuit(ctx context.Context, q quitting) error {
 		s.log.Error("the successor has crashed, so another is started")
 		return s.replace(q.ward)
 	}
-	if s.shortLives++; time.Since(q.began) >= shortLife {
-		s.shortLives = 0
+	if time.Since(q.began) < shortLife {
+		s.shortLives++
 	}
 	if end := s.awaitEnd(ctx, q.ward); end == nil || s.shortLives >= mostShortLives {
 		return end

@@ -56,12 +56,15 @@ func measure(disk host.Disk) (m machine, err error) {
 // size fills in the settings whose defaults depend on the machine. Of the memory that the program leaves, half is for
 // buffers, and half for what each connection holds by itself.
 func (s *GatewaySettings) size(m machine) {
-	const programBytes, busyConnectionBytes, fewestConnections = 128 << 20, 16 << 10, 1024
+	const programBytes, busyConnectionBytes, trailBytes, fewestConnections = 128 << 20, 16 << 10, 16 << 10, 1024
 	const coresPerWorker, mostWorkers = 4, 8
-	half := (m.memory - programBytes) / 2
+	half, each := (m.memory-programBytes)/2, int64(busyConnectionBytes)
+	if s.Supervise && s.HideCrashes {
+		each += trailBytes
+	}
 	s.common.Workers = cmp.Or(s.common.Workers, min(max(m.cores/coresPerWorker, 1), mostWorkers))
 	s.BufferLimit = cmp.Or(s.BufferLimit, settings.Size(min(max(half, minGatewayBuffers), gateway.DefaultBufferBytes)))
-	s.MaxConnections = cmp.Or(s.MaxConnections, int(min(max(half/busyConnectionBytes, fewestConnections), node.DefaultMaxConnections)))
+	s.MaxConnections = cmp.Or(s.MaxConnections, int(min(max(half/each, fewestConnections), node.DefaultMaxConnections)))
 }
 
 // size fills in the settings whose defaults depend on this node's share of the machine.

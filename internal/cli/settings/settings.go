@@ -64,9 +64,38 @@ func set(flag *pflag.Flag, text string) error {
 
 // Load fills flags from every source. The flags must include "config", and "dir" if the command has a folder.
 func Load(flags *pflag.FlagSet) (*Memory, error) {
-	m := &Memory{arguments: map[string]string{}}
-	flags.Visit(func(f *pflag.Flag) { m.arguments[f.Name] = f.Value.String() })
+	m := newMemory(flags)
 	return m, m.load(flags, readMemory)
+}
+
+func newMemory(flags *pflag.FlagSet) *Memory {
+	m := &Memory{flags: flags, arguments: map[string]string{}}
+	flags.Visit(func(f *pflag.Flag) { m.arguments[f.Name] = f.Value.String() })
+	return m
+}
+
+// Values returns the flags that differ from their defaults.
+func Values(flags *pflag.FlagSet) map[string]string {
+	values := map[string]string{}
+	flags.VisitAll(func(f *pflag.Flag) {
+		if text := f.Value.String(); text != f.DefValue {
+			values[f.Name] = text
+		}
+	})
+	return values
+}
+
+// Resume is Load for a command with no folder, given the Values of an earlier run with the same arguments. It reads no file.
+func Resume(flags *pflag.FlagSet, values map[string]string) (*Memory, error) {
+	m := newMemory(flags)
+	for name, text := range values {
+		if flag := flags.Lookup(name); flag != nil && !flag.Changed {
+			if err := set(flag, text); err != nil {
+				return nil, fmt.Errorf("--%s: %w", name, err)
+			}
+		}
+	}
+	return m, nil
 }
 
 // Reload fills new flags as a restart with the same arguments would, so it sees edits to the file.

@@ -22,19 +22,36 @@ const reloadEvery = time.Second
 
 // ClientTLS trusts the authorities in a PEM file, or the system's if caFile is empty.
 func ClientTLS(caFile string) (*tls.Config, error) {
-	config := &tls.Config{MinVersion: tls.VersionTLS12}
+	text, err := ReadAuthorities(caFile)
+	if err != nil {
+		return nil, err
+	}
+	return Trusting(text), nil
+}
+
+// ReadAuthorities returns the text of such a file, or nil if caFile is empty.
+func ReadAuthorities(caFile string) ([]byte, error) {
 	if caFile == "" {
-		return config, nil
+		return nil, nil
 	}
 	text, err := readPEM(caFile)
 	if err != nil {
 		return nil, fmt.Errorf("tls-ca: %w", err)
 	}
-	config.RootCAs = x509.NewCertPool()
-	if !config.RootCAs.AppendCertsFromPEM(text) {
+	if !x509.NewCertPool().AppendCertsFromPEM(text) {
 		return nil, fmt.Errorf("tls-ca: %s holds no certificate in PEM form", caFile)
 	}
-	return config, nil
+	return text, nil
+}
+
+// Trusting is ClientTLS for what ReadAuthorities has returned.
+func Trusting(authorities []byte) *tls.Config {
+	config := &tls.Config{MinVersion: tls.VersionTLS12}
+	if authorities != nil {
+		config.RootCAs = x509.NewCertPool()
+		config.RootCAs.AppendCertsFromPEM(authorities)
+	}
+	return config
 }
 
 // NamedClientTLS is ClientTLS for servers whose certificates have this name, whatever their addresses. With "", each
@@ -89,13 +106,30 @@ func NodeTLS(certFile, keyFile, caFile string, log *slog.Logger, hosts ...string
 
 // ServerTLS returns the configuration for ports that only clients use. It cannot know whom its clients trust, so it takes any renewal.
 func ServerTLS(certFile, keyFile string, log *slog.Logger) (*tls.Config, error) {
-	return (&keyPair{certFile: certFile, keyFile: keyFile, log: log, check: func(_, _ *tls.Certificate) error { return nil }}).serve()
+	return ResumeServerTLS(certFile, keyFile, log, KeyPair{}, nil)
+}
+
+// KeyPair is a certificate and its key, in PEM.
+type KeyPair struct{ Cert, Key []byte }
+
+// ResumeServerTLS is ServerTLS that begins with the last pair, unless that is empty. It gives each new one to accepted, if set.
+func ResumeServerTLS(certFile, keyFile string, log *slog.Logger, last KeyPair, accepted func(KeyPair)) (*tls.Config, error) {
+	p := &keyPair{certFile: certFile, keyFile: keyFile, log: log, check: func(_, _ *tls.Certificate) error { return nil }, accepted: accepted}
+	if last.Cert != nil {
+		cert, err := tls.X509KeyPair(last.Cert, last.Key)
+		if err != nil {
+			return nil, err
+		}
+		p.cert = &cert
+	}
+	return p.serve()
 }
 
 type keyPair struct {
 	certFile, keyFile string
 	log               *slog.Logger
 	check             func(old, next *tls.Certificate) error // of a renewal
+	accepted          func(KeyPair)                          // or nil
 
 	mu     sync.Mutex
 	cert   *tls.Certificate
@@ -104,8 +138,10 @@ type keyPair struct {
 }
 
 func (p *keyPair) serve() (*tls.Config, error) {
-	if err := p.load(); err != nil {
-		return nil, err
+	if p.cert == nil {
+		if err := p.load(); err != nil {
+			return nil, err
+		}
 	}
 	return &tls.Config{
 		MinVersion:     tls.VersionTLS12,
@@ -122,13 +158,18 @@ func (p *keyPair) load() error {
 	if err != nil {
 		return fmt.Errorf("tls-cert and tls-key: %w", err)
 	}
-	if p.cert != nil && !slices.EqualFunc(p.cert.Certificate, cert.Certificate, bytes.Equal) {
+	if p.cert != nil && slices.EqualFunc(p.cert.Certificate, cert.Certificate, bytes.Equal) {
+		return nil
+	}
+	if p.cert != nil {
 		if err := p.check(p.cert, &cert); err != nil {
 			return err
 		}
 		p.log.Info("certificate reloaded", "expires", cert.Leaf.NotAfter)
 	}
-	p.cert = &cert
+	if p.cert = &cert; p.accepted != nil {
+		p.accepted(KeyPair{certText, keyText})
+	}
 	return nil
 }
 

@@ -253,7 +253,8 @@ func (a *Nodes) DoubtMap() {
 // Name puts the cluster and its addresses in a briefing.
 func (o *Cluster) Name(b *moving.Briefing) {
 	o.with(func(p *public.Pin) {
-		b.Cluster, b.History, b.Nodes = p.Identity().Cluster, p.Identity().History, p.Addrs()
+		id := p.Identity()
+		b.Cluster, b.History, b.Pair, b.Reign, b.Nodes = id.Cluster, id.History, id.Pair, id.Reign, p.Addrs()
 	})
 }
 
@@ -280,7 +281,7 @@ func (o *Cluster) Inherit(b *moving.Briefing) (err error) {
 		case own.Cluster == "" && !o.wants(public.Identity{Cluster: b.Cluster, History: b.History}):
 			err = wrongCluster(o.wanted, b.Cluster)
 		case own.Cluster == "":
-			p.Choose(public.Identity{Cluster: b.Cluster, History: b.History})
+			p.Choose(public.Identity{Cluster: b.Cluster, History: b.History, Pair: b.Pair, Reign: b.Reign})
 			p.SetNodes(b.Nodes)
 		case own.Cluster != b.Cluster && (b.History == "" || own.History != b.History): // a restore may replace a cluster that is gone
 			err = wrongCluster(own.Cluster, b.Cluster)

@@ -5,6 +5,8 @@ package moving
 type Briefing struct {
 	Cluster string   // its id, unless no node has ever answered
 	History string   `json:",omitempty"`
+	Pair    string   `json:",omitempty"` // see client.Identity
+	Reign   int64    `json:",omitempty"`
 	Nodes   []string `json:",omitempty"` // the addresses that it is known by
 	Logins  []BriefedLogin
 	LastID  uint64 // of a connection
