@@ -49,7 +49,7 @@ func readPrefix(w *exec.Words, prefixes [][]byte) [][]byte {
 
 func (s *Streams) changesInfo([][]byte) bool {
 	m := s.x.Env.Map()
-	if m == nil {
+	if m == nil || s.x.Request.NowMs == 0 { // the token needs the clock, which comes a moment after the map
 		return s.conn.AwaitMap()
 	}
 	s.x.Out.Map(5 + command.ReignFields(m))

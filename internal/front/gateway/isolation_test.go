@@ -107,8 +107,11 @@ func TestNoClientCanBreakALink(t *testing.T) {
 	watcher := w.dial().says("WATCH a", "+OK") // which would not outlive its link
 	w.dial().says("QUIT", "+OK").expectEnd()
 	w.dial().says("HELLO 2", "*[…", "RESET", "+RESET", "CLIENT KILL USER nobody", ":0", "ONCE.UNWATCH 1 7 1", "-ERR a gateway does not serve…")
-	for _, garbage := range []string{"*2\r\n$3\r\nGET\r\n$1\r\nabc\r\n", "*2\r\n$3\r\nGET\r\n$99999999999\r\n", "*9999999999\r\n", "GET \"a\r\n"} {
+	for _, garbage := range []string{"*2\r\n$3\r\nGET\r\n$1\r\nabc\r\n", "GET \"a\r\n"} {
 		w.dial().send("GET a").raw(garbage).expect("_", "-ERR Protocol error…").expectEnd()
+	}
+	for _, endless := range []string{"*2\r\n$3\r\nGET\r\n$99999999999\r\n", "*9999999999\r\n$3\r\nGET\r\n"} {
+		w.dial().send("GET a").raw(endless).expect("_", tooLarge).Close()
 	}
 	w.dial().raw("*3\r\n$3\r\nSET\r\n$1\r\na\r\n$100\r\nhalf").Close()
 

@@ -29,6 +29,8 @@ type Hub struct {
 	keeper  func() *keeper.Keeper
 	office  pubsub.Office
 	stopped atomic.Bool
+	// trustEnds is the host.Instant from which a place needs a pass (places.go).
+	trustEnds atomic.Int64
 
 	mu         rank.Mutex[rank.Leaf]
 	index      pubsub.Index[*Listener]

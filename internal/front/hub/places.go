@@ -21,9 +21,19 @@ import (
 // It may also have been given one by a former active, or by an earlier run of this node. From format level 5 it shows a
 // pass for that, which any node can check. At level 4 a gateway may know nothing of passes, so such places are taken on
 // trust, but only from a user who was listening here by the time that a gateway could have come over.
+// That outlasts the finish of an upgrade by as long again, since no listener can have a pass from before.
 
 // comeOverTime is how long after a role change that is.
 const comeOverTime = time.Minute
+
+// MapChanged is given each of the node's maps, in order.
+func (h *Hub) MapChanged(m *partmap.Map) {
+	if m.Level() < format.Level5 {
+		h.trustEnds.Store(int64(host.Never))
+	} else {
+		h.trustEnds.CompareAndSwap(int64(host.Never), int64(h.host.Now().Add(comeOverTime)))
+	}
+}
 
 // Notary signs one user's passes.
 type Notary struct {
@@ -78,8 +88,11 @@ func (e *ear) checkPlace(o partition.Outlook, q *Hearing) partition.Outlook {
 	if earliest, given := a.earliest[e.tap.Partition()]; given && earliest <= o.Next {
 		return o
 	}
-	if q.Notary != nil {
-		o.Lost = o.Lost || q.Pass.From > o.Next || q.Pass.Signature != q.Notary.sign(q.Partition, q.Pass.From)
+	if q.Notary != nil && q.Pass.From <= o.Next && q.Pass.Signature == q.Notary.sign(q.Partition, q.Pass.From) {
+		return o
+	}
+	if h := e.tap.hub; h.host.Now() >= host.Instant(h.trustEnds.Load()) {
+		o.Lost = true
 		return o
 	}
 	began, succeeds, serves := e.tap.Tenure()

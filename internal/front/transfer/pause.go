@@ -39,7 +39,7 @@ func (s *Transfers) tellCopies(w *exec.Words, id uint64, tell func(*partition.Co
 		s.x.Out.Error(w.Why)
 		return true
 	}
-	if k := s.x.Env.Keeper(); k != nil {
+	if k := s.x.Env.Keeper(); k != nil && s.x.Request.NowMs != 0 { // with no clock it serves no writes, and could mark no time
 		for _, c := range k.Copies.All() {
 			tell(c)
 		}

@@ -66,6 +66,7 @@ func (t *Tables) Note(i record.Index, r record.Record, saved record.Index) {
 
 // Cut forgets the records after keep, which are unsaved.
 func (t *Tables) Cut(keep record.Index) {
+	t.LastMessage = min(t.LastMessage, keep) // a subscriber that leaves waits for that record
 	t.IDs.cut(keep)
 	t.Names.Cut(keep)
 	t.Outbox.cut(keep)

@@ -32,7 +32,7 @@ var _ = area([]bug{
 	// A user who may not follow changes goes back only as far as a pass that the cluster has signed.
 	{
 		name: "pass-is-not-checked", test: "front/gateway.TestAReaderHearsNoPastMessageAfterARoleChange", odds: unseen,
-		edits: []edit{{"front/hub/places.go", " || q.Pass.Signature != q.Notary.sign(q.Partition, q.Pass.From)", ""}},
+		edits: []edit{{"front/hub/places.go", " && q.Pass.Signature == q.Notary.sign(q.Partition, q.Pass.From)", ""}},
 	},
 	// A message is posted only when the commands before it have been answered.
 	{
