@@ -3,6 +3,7 @@ package redisio
 import (
 	"bytes"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -241,9 +242,25 @@ func (w *Writer) Grow(key []byte, t record.Type, items []rdb.Item) {
 			w.args = w.args[:1]
 		}
 	}
+	timed := map[int64][][]byte{}
 	for _, it := range items {
 		if it.Deadline != 0 {
-			w.To.Add("HPEXPIREAT", key, Number(it.Deadline), wordFields, wordOne, it.Name)
+			timed[it.Deadline] = append(timed[it.Deadline], it.Name)
+		}
+	}
+	w.ExpireFields(key, timed)
+}
+
+// ExpireFields gives fields their deadlines, or none for 0.
+func (w *Writer) ExpireFields(key []byte, byDeadline map[int64][][]byte) {
+	for deadline, all := range byDeadline {
+		for names := range slices.Chunk(all, PartItems) {
+			fields := append([][]byte{wordFields, Number(int64(len(names)))}, names...)
+			if deadline == 0 {
+				w.To.Add("HPERSIST", append([][]byte{key}, fields...)...)
+			} else {
+				w.To.Add("HPEXPIREAT", append([][]byte{key, Number(deadline)}, fields...)...)
+			}
 		}
 	}
 }

@@ -309,6 +309,12 @@ func major(version string) int64 {
 // Since reports whether the server is a Redis of some version or a later one. Valkey calls itself Redis 7.2.
 func (i Info) Since(first, second int64) bool { return since(i["redis_version"], first, second) }
 
+// readsEveryPayload reports whether the server is known to read those that are not rdb.Portable. Redis did for a few releases.
+func (i Info) readsEveryPayload() bool {
+	return since(i["valkey_version"], 9, 1) ||
+		slices.Contains([]string{"8.8.0", "8.8.1", "8.8.2", "8.8.3", "8.8.4", "8.10.0", "8.10.1", "8.10.2", "8.10.3"}, i["redis_version"])
+}
+
 func since(version string, first, second int64) bool {
 	before, after, _ := strings.Cut(version, ".")
 	return slices.Compare([]int64{number(before), major(after)}, []int64{first, second}) >= 0
@@ -332,7 +338,7 @@ func describe(c *Conn) (*server, error) {
 	s := &server{isPrimary: info["role"] == "master", Primary: Primary{
 		Addr: c.Addr, Cluster: info["cluster_enabled"] == "1", Slots: new(SlotSet), Stream: info["master_replid"], Offset: info.Int("master_repl_offset"),
 		Keys: map[int]int64{}, Rough: !info.Since(7, 0), RunID: info["run_id"],
-		PortableOnly: !info.Since(8, 8) && !since(info["valkey_version"], 9, 1),
+		PortableOnly: !info.readsEveryPayload(),
 		Stopping:     info["shutdown_in_milliseconds"] != "", ForkedFrom: info["master_replid2"], forkedAt: info.Int("second_repl_offset"),
 	}}
 	if s.Stream == "" {

@@ -67,11 +67,14 @@ func (w *Writer) putTimeline(key []byte, v Value, deadline int64) error {
 		}
 		return true
 	})
+	if err == nil && w.Scripted {
+		limitCounts(items[countEntries(items):])
+	}
 	switch {
 	case err != nil:
 		w.abandon(key, nil, err)
 	case wide && !portable && w.PortableOnly:
-		return errors.New("only Valkey 9.1, Redis 8.8 and later can take this stream, " +
+		return errors.New("only Valkey 9.1 and later can take this stream, " +
 			"which has both an entry of thousands of fields and a string of 16,378 or 2,097,146 bytes: delete either entry")
 	case wide, bytes <= partBytes && portable:
 		w.restore(key, record.Timeline, items, false, deadline)
@@ -81,6 +84,21 @@ func (w *Writer) putTimeline(key []byte, v Value, deadline int64) error {
 		rows.finish(deadline)
 	}
 	return err
+}
+
+// limitCounts lets no group have read more entries than were added, as Redis's XGROUP does. Since 8.10 it refuses such a payload.
+func limitCounts(rows []rdb.Item) {
+	head := slices.IndexFunc(rows, func(it rdb.Item) bool { return it.Row().Kind == timeline.Head })
+	if head < 0 {
+		return
+	}
+	added := rows[head].Row().Count
+	for i, it := range rows {
+		if r := it.Row(); r.Kind == timeline.Group && r.Count > added {
+			r.Count = added
+			rows[i] = rdb.RowItem(&r)
+		}
+	}
 }
 
 // buildTimeline writes row by row. No command makes an entry pending that has been deleted, so a stand-in is added for a while.

@@ -1,6 +1,6 @@
 -- Applies some changes to the keys of one group, once. See apply.go.
 -- KEYS[1] is the group's marker. ARGV has what that must hold, what it is to hold, and then steps, each behind
--- its count of words. The reply is 1, or 0 for another marker, or the keys that are not as the changes need them.
+-- its count of words (see stepList). The reply is 1, or 0 for another marker, or the keys that are not as the changes need them.
 if (redis.call('GET', KEYS[1]) or '') ~= ARGV[1] then return 0 end
 
 local function push(command, key, list, first, last)
@@ -73,19 +73,25 @@ local function splice(key, index, remove, first, last)
   end
 end
 
-local missing, at = {}, 3
+local missing, at, key = {}, 3, nil
+local function miss()
+  if missing[#missing] ~= key then missing[#missing + 1] = key end
+end
+
 while at <= #ARGV do
-  local last, step, key = at + ARGV[at], ARGV[at + 1], ARGV[at + 2]
+  local count = tonumber(ARGV[at])
+  local last, step = at + math.abs(count), ARGV[at + 1]
+  if count < 0 then ARGV[at + 2] = key else key = ARGV[at + 2] end
   if step ~= 'splice' then sweep() end
   if step == 'need-key' then
     local found, wanted = redis.call('TYPE', key).ok, ARGV[last]
-    if found == 'none' or wanted ~= 'none' and found ~= wanted then missing[#missing + 1] = key end
+    if found == 'none' or wanted ~= 'none' and found ~= wanted then miss() end
   elseif step == 'need-bytes' then -- a HyperLogLog's differ by server, and even PFCOUNT changes Redis's
-    if redis.pcall('GETRANGE', key, 0, 3) == 'HYLL' then missing[#missing + 1] = key end
+    if redis.pcall('GETRANGE', key, 0, 3) == 'HYLL' then miss() end
   elseif step == 'need-field' then
-    if redis.pcall('HEXISTS', key, ARGV[last]) ~= 1 then missing[#missing + 1] = key end
+    if redis.pcall('HEXISTS', key, ARGV[last]) ~= 1 then miss() end
   elseif step == 'need-entry' then
-    if not redis.pcall('XRANGE', key, ARGV[last], ARGV[last])[1] then missing[#missing + 1] = key end
+    if not redis.pcall('XRANGE', key, ARGV[last], ARGV[last])[1] then miss() end
   elseif step == 'begin' then
     if #missing > 0 then return missing end
     redis.call('SET', KEYS[1], 'torn') -- Redis undoes nothing if a later step fails

@@ -131,10 +131,10 @@ func (l *links) markerKey(g group) []byte {
 
 // call queues a group's script.
 func (l *links) call(g group, s *script, expected, next string) {
-	args := make([][]byte, 0, 7+len(s.keys)+len(s.needs)+len(s.steps))
+	args := make([][]byte, 0, 7+len(s.keys)+len(s.needs.words)+len(s.steps.words))
 	args = append(append(args, l.sha, redisio.Number(int64(1+len(s.keys))), l.markerKey(g)), s.keys...)
-	args = appendStep(append(append(args, []byte(expected), []byte(next)), s.needs...), "begin")
-	l.connOf(g).Add("EVALSHA", append(args, s.steps...)...)
+	args = append(append(append(args, []byte(expected), []byte(next)), s.needs.words...), []byte("1"), []byte("begin"))
+	l.connOf(g).Add("EVALSHA", append(args, s.steps.words...)...)
 }
 
 // outcome takes the reply to a call.

@@ -18,9 +18,10 @@ import (
 
 // A script is the arguments of one run of apply.lua.
 type script struct {
-	keys, needs, steps [][]byte
-	edits              map[string]*edit
-	err                error
+	keys         [][]byte
+	needs, steps stepList
+	edits        map[string]*edit
+	err          error
 }
 
 // An edit is what is left to do to a key at the end of a script. Redis deletes at once whatever is given a deadline that has
@@ -41,14 +42,26 @@ type fieldEdit struct {
 	deadline int64
 }
 
-func appendStep(b [][]byte, name string, args ...[]byte) [][]byte {
-	return append(append(b, redisio.Number(int64(1+len(args))), []byte(name)), args...)
+// A stepList has each step behind its count of words. A negative count says that the step's first argument is left
+// empty, and is that of the step before. A change may take a step for each field, and a key may have 64 KiB.
+type stepList struct {
+	words [][]byte
+	key   []byte
+}
+
+func (l *stepList) add(name string, args ...[]byte) {
+	count, at := int64(1+len(args)), len(l.words)
+	l.words = append(append(l.words, nil, []byte(name)), args...)
+	if at > 0 && bytes.Equal(args[0], l.key) {
+		count, l.words[at+2] = -count, nil
+	}
+	l.words[at], l.key = redisio.Number(count), args[0]
 }
 
 // Add adds a command. A redisio.Writer uses its payload's bytes again, so those are copied.
 func (s *script) Add(name string, args ...[]byte) {
-	if s.steps = appendStep(s.steps, name, args...); name == "RESTORE" {
-		payload := &s.steps[len(s.steps)-len(args)+2]
+	if s.steps.add(name, args...); name == "RESTORE" {
+		payload := &s.steps.words[len(s.steps.words)-len(args)+2]
 		*payload = bytes.Clone(*payload)
 	}
 }
@@ -138,7 +151,8 @@ func (s *script) change(w *redisio.Writer, c *changes.Change) {
 		return
 	}
 	if !e.replaced && !e.needed {
-		e.needed, s.needs = true, appendStep(s.needs, "need-key", c.Key, []byte(c.Type.String()))
+		e.needed = true
+		s.needs.add("need-key", c.Key, []byte(c.Type.String()))
 	}
 	index, remove := redisio.Number(int64(c.Index)), redisio.Number(int64(c.Remove))
 	switch {
@@ -146,7 +160,8 @@ func (s *script) change(w *redisio.Writer, c *changes.Change) {
 		e.touched, e.deadline = true, c.DeadlineMs
 	case c.Op == changes.OpOverwrite:
 		if !e.replaced && !e.overwritten {
-			e.overwritten, s.needs = true, appendStep(s.needs, "need-bytes", c.Key)
+			e.overwritten = true
+			s.needs.add("need-bytes", c.Key)
 		}
 		s.Add("SETRANGE", c.Key, index, c.Value)
 	case c.Op == changes.OpCut:
@@ -175,7 +190,7 @@ func (s *script) editFields(e *edit, c *changes.Change) {
 			f.deadline = m.DeadlineMs()
 		default:
 			if e.fields[string(m.Name)] = (&fieldEdit{deadline: m.DeadlineMs()}); !e.replaced {
-				s.needs = appendStep(s.needs, "need-field", c.Key, m.Name)
+				s.needs.add("need-field", c.Key, m.Name)
 			}
 		}
 	}
@@ -201,7 +216,6 @@ func (s *script) patch(w *redisio.Writer, key []byte, t changes.Type, members []
 }
 
 func (s *script) finish(w *redisio.Writer) {
-	fields, one := []byte("FIELDS"), []byte("1")
 	for _, key := range s.keys {
 		e := s.edits[string(key)]
 		var members []changes.Member
@@ -211,13 +225,13 @@ func (s *script) finish(w *redisio.Writer) {
 			}
 		}
 		s.patch(w, key, changes.TypeHash, members)
+		timed := map[int64][][]byte{}
 		for name, f := range e.fields {
-			if f.deadline != 0 {
-				s.Add("HPEXPIREAT", key, redisio.Number(f.deadline), fields, one, []byte(name))
-			} else if !f.patched {
-				s.Add("HPERSIST", key, fields, one, []byte(name))
+			if f.deadline != 0 || !f.patched {
+				timed[f.deadline] = append(timed[f.deadline], []byte(name))
 			}
 		}
+		w.ExpireFields(key, timed)
 		if e.deadline != 0 {
 			s.Add("PEXPIREAT", key, redisio.Number(e.deadline))
 		} else if e.touched {

@@ -16,7 +16,7 @@ func (s *script) editTimeline(w *redisio.Writer, e *edit, c *changes.Change) {
 			continue
 		case verb == timeline.StepPending && c.Seq == 0 && !e.entries[string(step[2])]:
 			// In a snapshot, its entry may have been deleted. XCLAIM would pass it over, so the key is then copied whole.
-			s.needs = appendStep(s.needs, "need-entry", c.Key, step[2])
+			s.needs.add("need-entry", c.Key, step[2])
 		}
 		w.Step(c.Key, step)
 	}

@@ -152,15 +152,15 @@ func appendPackedInts(b []byte, numbers ...int64) []byte {
 }
 
 // Portable reports whether every server can read a timeline's payload that has a string in an entry. A listpack repeats
-// each string's length behind it. Where that is all ones, servers before Valkey 9.1 and Redis 8.8 may give it a byte more
-// than those two do, and either kind loses its place in the other's, and crashes.
+// each string's length behind it. Where that is all ones, Valkey before 9.1 and most releases of Redis give it a byte more
+// than Valkey 9.1 does, and either kind may lose its place in the other's, and crash.
 func Portable(s []byte) bool {
 	const formBytes = 5
 	length := formBytes + len(s)
 	return length != 1<<14-1 && length != 1<<21-1 // the next is past timeline.MaxEntryBytes
 }
 
-// appendPackedString writes for the later servers: see Portable.
+// appendPackedString writes for Valkey 9.1: see Portable.
 func appendPackedString(b, s []byte) []byte {
 	start := len(b)
 	switch n := len(s); {
