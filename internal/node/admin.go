@@ -72,7 +72,7 @@ func (n *Node) Admin(q admin.Request) (any, error) {
 			q.Pairing.ArrivedMs = m.ClockMs(m.host.Now())
 		}
 	case admin.OpRecover:
-		if q.ToolLevel == format.Level3 { // it may not look for torn transactions
+		if q.ToolLevel != 0 && q.ToolLevel < max(m.view.Load().Level(), format.Oldest) { // it would misread the records, and miss torn transactions
 			return nil, errors.New("this baton program is too old for a recovery: use the nodes' release")
 		}
 	}

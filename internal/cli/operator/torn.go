@@ -156,14 +156,14 @@ func (o *Operator) findTears(ctx context.Context, losses []admin.Loss) (tears []
 	if err != nil {
 		return nil, err
 	}
-	holders, kept, sinceMs := map[int]string{}, keptLogs{}, int64(math.MaxInt64)
+	holders, kept, sinceMs := map[int]holder{}, keptLogs{}, int64(math.MaxInt64)
 	for _, row := range status.AllPartitions() {
-		holders[row.ID] = row.Active
+		holders[row.ID] = holder{name: row.Active}
 	}
-	recovered := map[int]string{}
+	recovered := map[int]holder{}
 	for _, l := range losses {
 		if l.Source != "" {
-			holders[l.Partition], recovered[l.Partition] = l.Source, l.Source
+			holders[l.Partition], recovered[l.Partition] = holder{l.Source, l.Keep}, holder{l.Source, l.Keep}
 		}
 	}
 	err = o.readTies(ctx, status, recovered, math.MaxInt64, 0, func(p int, end history.Ties) {
@@ -191,11 +191,17 @@ func (o *Operator) findTears(ctx context.Context, losses []admin.Loss) (tears []
 	return tears, err
 }
 
+// A holder is the node that has a partition's log, and any cut that the recovery makes in that (admin.Loss).
+type holder struct {
+	name string
+	keep uint64
+}
+
 // readTies reads each partition's log at the node that holds it. It makes one call of visit at a time.
-func (o *Operator) readTies(ctx context.Context, status *admin.Status, holders map[int]string, from record.Index, sinceMs int64, visit func(int, history.Ties)) error {
+func (o *Operator) readTies(ctx context.Context, status *admin.Status, holders map[int]holder, from record.Index, sinceMs int64, visit func(int, history.Ties)) error {
 	byNode := map[string][]int{}
-	for p, name := range holders {
-		byNode[name] = append(byNode[name], p)
+	for p, h := range holders {
+		byNode[h.name] = append(byNode[h.name], p)
 	}
 	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
@@ -212,7 +218,7 @@ func (o *Operator) readTies(ctx context.Context, status *admin.Status, holders m
 			defer conn.Close()
 			for _, p := range partitions {
 				for next, last := from, record.Index(math.MaxInt64); next <= last; {
-					log, err := askTies(ctx, conn, p, next, sinceMs)
+					log, err := askTies(ctx, conn, p, next, sinceMs, holders[p].keep)
 					if err != nil {
 						return fmt.Errorf("partition %d: %w", p, err)
 					}
@@ -228,10 +234,14 @@ func (o *Operator) readTies(ctx context.Context, status *admin.Status, holders m
 	return group.Wait()
 }
 
-func askTies(ctx context.Context, conn *client.Conn, p int, from record.Index, sinceMs int64) (log history.Ties, _ error) {
+func askTies(ctx context.Context, conn *client.Conn, p int, from record.Index, sinceMs int64, keep uint64) (log history.Ties, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
-	reply, err := conn.Call(ctx, "BATON", "BACKUP", p, "TIES", from, sinceMs)
+	command := []any{"BATON", "BACKUP", p, "TIES", from, sinceMs}
+	if keep != 0 { // v0.5.0 refuses it, and the recovery then needs --accept-torn
+		command = append(command, keep)
+	}
+	reply, err := conn.Call(ctx, command...)
 	if err != nil {
 		return log, err
 	}

@@ -12,6 +12,8 @@ type Loss struct {
 	Source    string   `json:"source"`  // the node whose copy is kept, if any is
 	Seq       uint64   `json:"seq"`     // changes after this one are given up, if there were any
 	Missing   []string `json:"missing"` // nodes that may hold them
+	// Keep is the last record that the kept copy is cut back to, or 0 if it stays whole.
+	Keep uint64 `json:"keep,omitempty"`
 	// Unfenced lists those of them that may have missed the end of an upgrade, and so would not stop by themselves.
 	Unfenced []string `json:"unfenced,omitempty"`
 	// Rivals lists the copies between which only the operator can choose, by Request.Keep.

@@ -25,11 +25,15 @@ type Upgrade struct {
 	Left []string `json:"left"`
 }
 
-// CheckLevel refuses a cluster that earlier releases run at level 3. This one leaves that level once it has a controller.
+// CheckLevel refuses a level that this release does not know, and a cluster that earlier releases run at level 3. This one
+// leaves that level once it has a controller.
 func (s *Status) CheckLevel() error {
 	stamped := func(n Node) bool { return n.FolderLevel >= format.Oldest }
 	if len(s.Partitions) > 0 && s.Level < format.Oldest && !slices.ContainsFunc(s.Nodes, stamped) {
 		return format.ErrRetired
+	}
+	if s.Level > format.Latest {
+		return fmt.Errorf("this baton program is too old for a cluster of format level %d: use the nodes' release", s.Level)
 	}
 	return nil
 }

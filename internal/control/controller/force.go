@@ -135,6 +135,7 @@ func (d *draft) choose(p record.PartitionID, answers []answer, keep []string, sp
 	c.loss.Source, c.loss.Seq = d.m.Name(c.kept.from.Node), uint64(c.kept.Seq)
 	if turn, found := d.abandonedFrom(c.kept); found {
 		c.cut, c.loss.Seq = []partmap.Cut{{Partition: p, Epoch: c.kept.Branch.Epoch(), Keep: turn.Index - 1}}, uint64(turn.Seq)
+		c.loss.Keep = uint64(c.cut[0].Keep)
 	}
 	return c
 }

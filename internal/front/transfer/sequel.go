@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"errors"
+	"math"
 
 	"example.com/baton/internal/cluster/peer"
 	"example.com/baton/internal/front/command"
@@ -96,11 +97,14 @@ func (s *Transfers) backupHold(args [][]byte) bool {
 	return true
 }
 
-// backupTies serves BATON BACKUP p TIES index time, which returns a history.Ties as CBOR. Any copy answers it.
+// backupTies serves BATON BACKUP p TIES index time [keep], which returns a history.Ties as CBOR. Any copy answers it.
 func (s *Transfers) backupTies(args [][]byte) bool {
 	w := &exec.Words{Rest: args[2:]}
 	p, _, from, sinceMs := w.Number(), w.Next(), record.Index(w.Number()), int64(w.Number())
-	k := s.x.Env.Keeper()
+	k, keep := s.x.Env.Keeper(), record.Index(math.MaxInt64)
+	if w.More() {
+		keep = record.Index(w.Number())
+	}
 	if k == nil || p >= uint64(k.Copies.Partitions()) || w.More() {
 		w.Fail("ERR there is no such partition here")
 	} else {
@@ -111,7 +115,7 @@ func (s *Transfers) backupTies(args [][]byte) bool {
 		return true
 	}
 	s.x.Offload(s.x.Host.Go, func(out *resp.Writer) func() {
-		ties, err := k.Copies.Peek(record.PartitionID(p)).ReadTies(s.x.Host.Disk(), from, sinceMs, feed.MaxBatchBytes)
+		ties, err := k.Copies.Peek(record.PartitionID(p)).ReadTies(s.x.Host.Disk(), from, keep, sinceMs, feed.MaxBatchBytes)
 		if err != nil {
 			out.Error("TRYAGAIN " + err.Error())
 		} else {

@@ -9,6 +9,7 @@ import (
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/replica/upkeep"
+	"example.com/baton/internal/storage/record"
 )
 
 // turnsTime is for how long an epoch's floors carry the latest turns. That is many rounds, so one may be lost.
@@ -43,10 +44,26 @@ func (c *Copy) latestTurns() (turns []partmap.Turn) {
 	return turns
 }
 
-// dropAbandoned keeps a forced recovery from bringing back writes that a later active did without.
-func (c *Copy) dropAbandoned(m *partmap.Map) {
-	cut := m.CutOf(c.id)
-	if cut.Epoch != 0 && cut.Epoch == c.log.Branch.ID.Epoch() && cut.Keep >= c.log.Saved {
-		c.cut(cut.Keep)
+// dropAbandoned keeps a forced recovery from bringing back writes that a later active did without. That active may
+// have had an old disk, so they are first set aside. It reports whether they are gone.
+func (c *Copy) dropAbandoned(t *Tick) bool {
+	cut := t.Map.CutOf(c.id)
+	if cut.Epoch == 0 || cut.Epoch != c.log.Branch.ID.Epoch() {
+		return true
 	}
+	kept, _ := c.log.At(c.endAfterCut(cut.Keep))
+	if kept.Seq < c.log.Last.Seq && !c.vetting.Abandon(&c.log, t.Map, c.id, kept.Seq) {
+		c.lead.began = t.Now // the epoch's deadline runs from when the file is written
+		return false
+	}
+	c.cut(kept.Index)
+	return true
+}
+
+// endAfterCut returns the last record that a forced recovery's cut leaves. A record that is known to be saved voids the cut.
+func (c *Copy) endAfterCut(keep record.Index) record.Index {
+	if keep < c.log.Saved {
+		return c.log.Last.Index
+	}
+	return min(keep, c.log.Last.Index)
 }

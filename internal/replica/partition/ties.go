@@ -10,12 +10,13 @@ import (
 )
 
 // ReadTies looks through about so many bytes of the log, in any role, for commits and returns of transactions across
-// partitions. It starts at a record or, if that is later, a little before a time. It blocks.
-func (c *Copy) ReadTies(disk host.Disk, from record.Index, sinceMs int64, bytes int) (history.Ties, error) {
+// partitions. It starts at a record or, if that is later, a little before a time. It describes the log as a forced
+// recovery's cut after keep would leave it. It blocks.
+func (c *Copy) ReadTies(disk host.Disk, from, keep record.Index, sinceMs int64, bytes int) (history.Ties, error) {
 	if c.Loading() {
 		return history.Ties{}, ErrBusy
 	}
-	t, extents := c.findTies(from, sinceMs, bytes)
+	t, extents := c.findTies(from, keep, sinceMs, bytes)
 	for _, e := range extents {
 		if err := e.Load(disk, nil); err != nil {
 			c.ReadFailed(&e, err)
@@ -32,14 +33,13 @@ func (c *Copy) ReadTies(disk host.Disk, from record.Index, sinceMs int64, bytes 
 	return t, nil
 }
 
-func (c *Copy) findTies(from record.Index, sinceMs int64, bytes int) (t history.Ties, extents []Extent) {
+func (c *Copy) findTies(from, keep record.Index, sinceMs int64, bytes int) (t history.Ties, extents []Extent) {
 	c.lock()
 	defer c.unlock()
 	l := &c.log
-	end := history.Base{Point: l.Last}
-	c.tables.StoreIn(&end)
-	t = history.Ties{Last: l.Last.Index, Epoch: l.Branch.ID.Epoch(), SureMs: l.TimeMs, Next: max(from, l.Floor().Index+1)}
-	t.Recovery = l.Branches.LastLoss()
+	end := c.baseAt(c.endAfterCut(keep))
+	t = history.Ties{Last: end.Index, Epoch: end.Branches.At(end.Index).Epoch(), SureMs: end.TimeMs, Next: max(from, l.Floor().Index+1)}
+	t.Recovery = end.Branches.LastLoss()
 	t.Lent, t.Needs, t.TrimmedMs = map[record.PartitionID][]record.Index{}, end.Ledger.Needs, c.trimmedMs()
 	for _, loan := range end.Ledger.Loans {
 		t.Lent[loan.Attempt.Home] = append(t.Lent[loan.Attempt.Home], loan.Index)

@@ -14,7 +14,8 @@ import (
 //
 // A recovery from two old disks gives changes up too, as does a restore that loads a partition anew, and no map tells of
 // those. So a copy is vetted once more before it discards changes that the active is not known to have. It cannot
-// know whether its last few were saved. If it took a restart to drop those, it sets just them aside, as a tail.
+// know whether its last few were saved. If it took a restart to drop those, it sets just them aside, as a tail. So does
+// the copy that a forced recovery keeps, if it must drop its last records.
 //
 // None of this is stored. A node that restarts vets its copies again.
 type Vetting struct {
@@ -75,6 +76,17 @@ func (v *Vetting) Discard(l *log.Log) (again bool) {
 	}
 	v.discarding = endingOf(l)
 	return true
+}
+
+// Abandon says that an active is to drop its own changes after one. They make a tail, and it reports whether that has been
+// set aside.
+func (v *Vetting) Abandon(l *log.Log, m *partmap.Map, p record.PartitionID, kept record.Seq) (setAside bool) {
+	v.Discard(l)
+	if r := v.Due(m, p); v.orphanedBy != r {
+		v.vetted, v.orphanedBy, v.keptSeq, v.keptUnsure, v.onlyTail = Recovery{}, r, kept, false, true
+	}
+	_, setAside = v.Orphan()
+	return setAside
 }
 
 // SetAside says that an orphan's file is durable. That has all that discarding the log would lose, too.

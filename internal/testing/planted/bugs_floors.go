@@ -27,7 +27,7 @@ var _ = area([]bug{
 	},
 	{
 		name: "a-recovery-revives-a-refused-write", test: "testing/simulation.TestAForcedRecoveryRevivesNoRefusedWrite", odds: unseen,
-		edits: []edit{{"replica/partition/lead.go", "c.dropAbandoned(t.Map)", ""}},
+		edits: []edit{{"replica/partition/lead.go", "!c.dropAbandoned(t)", "false"}},
 	},
 	{
 		name: "a-damaged-copy-is-trusted-by-consumers", test: "replica/partition.TestARecoveryFromACopyWithCorruptFilesGivesConsumersASnapshot", odds: unseen,
