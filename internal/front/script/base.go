@@ -165,13 +165,22 @@ func baseToNumber(v *vm) int {
 	if v.spend(len(s)); base < 2 || base > 36 {
 		v.badArg(2, "base out of range")
 	}
-	if s = strings.Trim(s, spaces); base == 16 {
-		s = strings.TrimPrefix(strings.ToLower(s), "0x")
+	// This is C's strtoul, which wraps a negative number and caps a large one.
+	s, negative := strings.CutPrefix(strings.Trim(s, spaces), "-")
+	if !negative {
+		s = strings.TrimPrefix(s, "+")
 	}
-	if n, err := strconv.ParseUint(s, base, 64); err == nil {
-		return v.push(lua.LNumber(n))
+	if s = strings.ToLower(s); base == 16 {
+		s = strings.TrimPrefix(s, "0x")
 	}
-	return v.push(lua.LNil)
+	if s == "" || strings.Trim(s, "0123456789abcdefghijklmnopqrstuvwxyz"[:base]) != "" {
+		return v.push(lua.LNil)
+	}
+	n, tooLarge := strconv.ParseUint(s, base, 64)
+	if negative && tooLarge == nil {
+		n = -n
+	}
+	return v.push(lua.LNumber(n))
 }
 
 func baseToString(v *vm) int {

@@ -145,6 +145,14 @@ func truncate(f float64) int64 {
 	return math.MinInt64
 }
 
+// truncateUnsigned is C's conversion to an unsigned word, as on x86-64.
+func truncateUnsigned(f float64) uint64 {
+	if f >= 1<<63 {
+		return uint64(truncate(f-1<<63)) ^ 1<<63
+	}
+	return uint64(truncate(f))
+}
+
 func (v *vm) toString(value lua.LValue) (string, bool) {
 	switch value := value.(type) {
 	case lua.LString:

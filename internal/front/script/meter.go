@@ -134,7 +134,7 @@ func (v *vm) census() (bytes int) {
 		pending = pending[:len(pending)-1]
 		switch object := object.(type) {
 		case *table:
-			bytes += tableBytes + len(object.items)*slotBytes + cap(object.fields)*fieldBytes
+			bytes += tableBytes + object.partBytes()
 			visit(object.meta)
 			visit(object.items...)
 			for _, f := range object.fields {

@@ -110,7 +110,9 @@ func (m *matcher) replace(text []byte, replacement lua.LValue) []byte {
 				if int(c-'1') >= max(m.count, 1) {
 					v.failf("invalid capture index")
 				}
+				held := v.held
 				piece, _ = v.toString(m.result(int(c - '1')))
+				v.held = held // only its copy in the text lives on
 			}
 			text, template = v.appendText(text, piece), rest[1:]
 		}

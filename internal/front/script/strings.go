@@ -156,10 +156,9 @@ func (d *directive) format(v *vm, arg int) string {
 	switch d.verb {
 	case 'd', 'i':
 		return printf('d', truncate(v.number(arg)))
-	case 'u':
-		return printf('d', uint64(truncate(v.number(arg))))
-	case 'o', 'x', 'X':
-		return printf(d.verb, uint64(truncate(v.number(arg))))
+	case 'u', 'o', 'x', 'X':
+		v.spend(20)
+		return d.unsigned(truncateUnsigned(v.number(arg)))
 	case 'e', 'E', 'f', 'g', 'G':
 		f := v.number(arg)
 		if !isFinite(f) {
@@ -186,6 +185,25 @@ func (d *directive) format(v *vm, arg int) string {
 	}
 	v.failf("invalid option '%%%c' to 'format'", d.verb)
 	return ""
+}
+
+// unsigned formats as C does. Unlike fmt, that prints no sign, gives 0 no 0x, and counts the 0x in the width.
+func (d *directive) unsigned(n uint64) string {
+	has := func(flag string) bool { return strings.Contains(d.flags, flag) }
+	verb, prefix := string(rune(d.verb)), ""
+	switch {
+	case verb == "u":
+		verb = "d"
+	case has("#") && verb == "o":
+		verb = "#o"
+	case has("#") && n != 0:
+		prefix = "0" + verb
+	}
+	digits := fmt.Sprintf("%"+d.precision+verb, n)
+	if width, _ := strconv.Atoi(d.width); has("0") && !has("-") && d.precision == "" {
+		digits = strings.Repeat("0", max(width-len(prefix)-len(digits), 0)) + digits
+	}
+	return d.pad(prefix + digits)
 }
 
 var quoter = strings.NewReplacer(`"`, `\"`, `\`, `\\`, "\n", "\\\n", "\r", `\r`, "\x00", `\000`)

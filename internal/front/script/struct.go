@@ -99,14 +99,12 @@ func (f structField) padding(offset int) int {
 
 // appendNumber gives an integer zeros beyond its eighth byte, even a negative one.
 func (f structField) appendNumber(out []byte, n float64) []byte {
-	word := uint64(truncate(n))
-	switch {
-	case f.letter == 'f':
+	word := truncateUnsigned(n)
+	switch f.letter {
+	case 'f':
 		word = uint64(math.Float32bits(float32(n)))
-	case f.letter == 'd':
+	case 'd':
 		word = math.Float64bits(n)
-	case n >= 1<<63:
-		word = uint64(truncate(n-1<<63)) ^ 1<<63
 	}
 	var b [maxIntegerBytes]byte
 	binary.LittleEndian.PutUint64(b[:], word)

@@ -131,10 +131,12 @@ func (v *vm) get(t *table, key lua.LValue) lua.LValue {
 // set is rawset for builtins, whose table a census may not find yet.
 func (v *vm) set(t *table, key, value lua.LValue) {
 	v.checkWritable(t)
-	before := v.used
+	before := t.partBytes()
 	v.put(t, key, value)
-	v.held += max(v.used-before, 0)
+	v.held += max(t.partBytes()-before, 0) // the parts that it has outgrown are garbage
 }
+
+func (t *table) partBytes() int { return len(t.items)*slotBytes + cap(t.fields)*fieldBytes }
 
 func (v *vm) checkWritable(t *table) {
 	if t.frozen {
