@@ -50,7 +50,7 @@ Both regions had four nodes and 1,024 partitions. With the gateway, the shipper 
 | The same, later, with the cores short | 46,000 | 159 ms | 1.77, 5.25 s | 0.95 s |
 | Overloaded, and the primary is then frozen | 620,000 | 8.5 s | 3.88, 9.80 s | 1.00 s |
 
-So a promotion meets its 3 s, at sizes up to 150 MiB a node. The mark's age met its 1 s at p99 in one run of three. In the others the shipper logged that it could take no mark for 2 s. I suspect that each mark's first try allows a pause of only 25 ms, and then waits five to ten times as long as it took. Starting from the last pause that worked has not been tried.
+So a promotion meets its 3 s, at sizes up to 150 MiB a node. The mark's age met its 1 s at p99 in one run of three. In the others the shipper logged that it could take no mark for 2 s. I suspect that each mark's first try allows a pause of only 25 ms, and then waits five to ten times as long as it took. [It now starts from the last pauses that worked](bugs/a-slow-node-aged-the-mark.md).
 
 `scripts/cost` shows no rise: 9,925 instructions for a direct command against 9,944 recorded. The primary's throughput with a standby was not measured, since both regions shared their cores.
 
@@ -98,8 +98,6 @@ A second reading of dbbac2099 found no fault. The runs had no clock that was ahe
 - **`switchover`.** The design closes the primary, ships to the end of its closed epochs, makes it the next reign's standby, and only then promotes the peer. Fenced epochs are its closed ones. It waits for a simulator with two clusters, which needs a shipper that runs on `platform/host`.
 - **`rejoin`.** Failing back is a full copy. The old primary could reload from its own snapshots and records up to the fork.
 - **Short rollbacks.** Names are rewound to 0. To go back only to the fork, a standby must be sure to know of each of a name's resets.
-- A standby's copies are not vetted, so it sets no orphan aside. If all its voters came back on disks from before a promotion, `baton recover` would treat it as a standby, and keep only the best copy that is up.
-- If the primary's skew changes later, the standby's does not. Lifetimes hold, but times of day are off after a promotion. Status warns once the clocks are a second apart.
 - The clocks are compared only while a shipper works, and not during one round of snapshots. Drift since then is not allowed for beyond 100 ms.
 - Nothing has run with `--hide-crashes`, or on more than five nodes a region.
-- The copies' part runs through seeded faults, one partition at a time. The shipper, loans and request ids are tested only with real processes. No test in the repository follows mail across a promotion, except at its home.
+- The copies' part runs through seeded faults, one partition at a time. The shipper and loans are tested only with scripted nodes and real processes. No test in the repository follows mail across a promotion, except at its home.

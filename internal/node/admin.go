@@ -29,7 +29,7 @@ func (n *Node) Admin(q admin.Request) (any, error) {
 	case q.Op == admin.OpInit:
 		return nil, n.create(q.Init)
 	case q.Op == admin.OpUsers:
-		return n.userDigests(q.Pairing)
+		return n.answerUsers(q.Pairing)
 	case q.Op == admin.OpJoin:
 		n.seeds.Store(&q.Seeds)
 		return nil, nil
@@ -69,7 +69,7 @@ func (n *Node) Admin(q admin.Request) (any, error) {
 		return forkOf(m.view.Load()), nil
 	case admin.OpMark:
 		if q.Pairing != nil {
-			q.Pairing.ArrivedMs = m.ClockMs(m.host.Now())
+			m.noteArrival(q.Pairing)
 		}
 	case admin.OpRecover:
 		if q.ToolLevel != 0 && q.ToolLevel < max(m.view.Load().Level(), format.Oldest) { // it would misread the records, and miss torn transactions

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"strconv"
 	"time"
@@ -25,20 +26,34 @@ func standBy(m *partmap.Map, q *admin.Init) error {
 	return nil
 }
 
-// userDigests answers admin.OpUsers.
-func (n *Node) userDigests(q *admin.Pairing) (map[string]string, error) {
+// answerUsers answers admin.OpUsers.
+func (n *Node) answerUsers(q *admin.Pairing) (map[string]string, error) {
 	if q == nil {
 		return nil, errors.New("users needs a pairing")
 	}
+	if q.Users != nil {
+		n.primarysUsers.Store(q)
+	}
+	return n.userDigests(q.Pair), nil
+}
+
+func (n *Node) userDigests(pair string) map[string]string {
 	digests := map[string]string{}
 	if n.cfg.Users != nil {
 		users := n.cfg.Users()
 		for name := range users {
-			grant, passwords := users.Tags(name, q.Pair)
+			grant, passwords := users.Tags(name, pair)
 			digests[name] = grant + passwords
 		}
 	}
-	return digests, nil
+	return digests
+}
+
+// noteArrival compares the clocks for admin.OpMark. The time that the request took is no difference between them.
+func (m *member) noteArrival(q *admin.Pairing) {
+	if q.ArrivedMs = m.ClockMs(m.host.Now()); q.SentByMs > 0 {
+		q.ArrivedMs = min(q.ArrivedMs, q.SentByMs)
+	}
 }
 
 // forkOf answers admin.OpFork.
@@ -59,8 +74,14 @@ func (m *member) describeReign(r *partmap.Reign) *admin.Reign {
 	if r.Mark != nil {
 		is.Mark = time.UnixMilli(r.MarkMs - r.MarkSkewMs).UTC()
 	}
-	if r.Mark != nil && r.Mirrors() {
-		is.MarkAgeSeconds = float64(max(m.ClockMs(m.host.Now())-r.AheadMs-r.MarkMs, 0)) / 1000
+	if !r.Mirrors() {
+		return is
+	}
+	if is.ClockMs = m.ClockMs(m.host.Now()); r.Mark != nil {
+		is.MarkAgeSeconds = float64(max(is.ClockMs-r.AheadMs-r.MarkMs, 0)) / 1000
+	}
+	if told := m.primarysUsers.Load(); told != nil {
+		is.OtherUsers = !maps.Equal(told.Users, m.userDigests(told.Pair))
 	}
 	return is
 }
@@ -77,6 +98,9 @@ func (m *member) addReign(s *admin.Status, view *partmap.Map) {
 		s.Healthy, s.Problems = false, append(s.Problems, "it is a standby that is still loading, and cannot be promoted yet")
 	case max(r.AheadMs, -r.AheadMs) > clocksApartMs:
 		s.Warnings = append(s.Warnings, fmt.Sprintf("its clock is up to %+.1f s from the primary's, so keys would expire that late after a promotion", float64(r.AheadMs)/1000))
+	}
+	if s.Reign != nil && s.Reign.OtherUsers {
+		s.Warnings = append(s.Warnings, admin.OtherUsers)
 	}
 }
 

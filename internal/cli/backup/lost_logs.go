@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/storage/blockfile"
@@ -112,16 +114,21 @@ func askAll[T any](ctx context.Context, a *actives, status *admin.Status, ask fu
 	if a.every(ctx, status, do) == nil {
 		return answers, failures
 	}
-	for _, p := range partitionsOf(status) { // those that are out have had their time
-		now := a.status.Load()
-		if _, answered := answers[p]; answered {
-			continue
-		} else if row := now.Partition(p); !row.Serving {
-			failures[p] = fmt.Errorf("%w: %s", client.ErrUnavailable, row.Problem)
-		} else if err := a.each(ctx, now, []int{p}, do); err != nil {
-			failures[p] = err
-		}
+	var last errgroup.Group // one more try each, since those that are out have had their time
+	last.SetLimit(shipParallel)
+	for _, p := range slices.DeleteFunc(partitionsOf(status), func(p int) bool { _, answered := answers[p]; return answered }) {
+		last.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, patience)
+			defer cancel()
+			if err := a.try(ctx, p, do); err != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				failures[p] = err
+			}
+			return nil
+		})
 	}
+	_ = last.Wait() // the failures have been noted
 	return answers, failures
 }
 

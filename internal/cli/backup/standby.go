@@ -7,6 +7,7 @@ package backup
 //	standby_feed.go    ships each, and commits it
 //	standby_round.go   reads the records up to a mark
 //	standby_relay.go   moves records and snapshots from one cluster to the other
+//	standby_users.go   compares their users
 //
 // It keeps nothing that the clusters do not know. So after any failure it looks at both again, and any number may run.
 
@@ -15,7 +16,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -61,16 +61,17 @@ func (r *region) look(ctx context.Context) (*admin.Status, error) {
 }
 
 type shipper struct {
-	own, peer region
-	log       *slog.Logger
-	marks     *marks // nil unless the own cluster is a primary that has had a standby
-	state     string // as last logged
+	own, peer  region
+	log        *slog.Logger
+	marks      *marks            // nil unless the own cluster is a primary that has had a standby
+	state      string            // as last logged
+	otherUsers map[string]string // likewise, by node
 }
 
 // Standby keeps the peer a standby of the own cluster, for as long as that is a primary, and creates it if its nodes are
 // in no cluster. Of two primaries it fences the one with the earlier reign. It returns only if ctx ends, or an operator is needed.
 func Standby(ctx context.Context, own, peer *client.Client, log *slog.Logger) error {
-	s := &shipper{own: region{given: own}, peer: region{given: peer}, log: log}
+	s := &shipper{own: region{given: own}, peer: region{given: peer}, log: log, otherUsers: map[string]string{}}
 	defer s.stopMarks()
 	for pause := time.Duration(0); client.Pause(ctx, pause) == nil; {
 		began := time.Now()
@@ -122,6 +123,7 @@ func (s *shipper) attend(ctx context.Context) error {
 	case own.Level < format.Level5:
 		return lasting{fmt.Errorf("a standby needs format level %d, and the cluster at --addr is at %d: run baton upgrade", format.Level5, own.Level)}
 	}
+	askedAt := time.Now()
 	peer, err := s.peer.look(ctx)
 	if errors.As(err, new(client.Refusal)) {
 		return s.create(ctx)
@@ -150,12 +152,10 @@ func (s *shipper) attend(ctx context.Context) error {
 	}
 	if s.marks == nil || s.marks.cluster != own.Cluster {
 		s.stopMarks()
-		if err := s.compareUsers(ctx, own, s.peer.wide); err != nil { // they may be in the middle of a change, so shipping goes on
-			s.log.Warn("clients may be refused after a promotion", "cause", err)
-		}
 		s.marks = startMarks(ctx, s.own.wide, own)
 	}
-	return s.feed(ctx, peer)
+	defer s.watchUsers(ctx, own.Part().Pair, peer)()
+	return s.feed(ctx, peer, askedAt)
 }
 
 const startAfresh = "to make a standby there, start its nodes with empty folders"
@@ -215,7 +215,7 @@ func (s *shipper) create(ctx context.Context) error {
 			return fmt.Errorf("%s is in cluster %s already", nodes[i].Addr, nodes[i].Cluster)
 		}
 		peer = peer.At(slices.Concat(peer.Addrs()[i:], peer.Addrs()[:i])...)
-	} else if err := s.compareUsers(ctx, own, peer); err != nil {
+	} else if err := s.checkUsers(ctx, own.Part().Pair, peer); err != nil {
 		return err
 	}
 	if err := s.own.wide.Do(ctx, admin.Request{Op: admin.OpStandbyInit}, &init.Standby); err != nil {
@@ -255,18 +255,3 @@ func standbyInit(own *admin.Status, nodes []admin.Node) (admin.Init, error) {
 }
 
 func skewMs(s *admin.Status) int64 { return int64(math.Round(s.ClockSkew * 1000)) }
-
-// compareUsers gives a lasting error if a node of the peer has other users than one of the own cluster.
-func (s *shipper) compareUsers(ctx context.Context, own *admin.Status, peer *client.Client) error {
-	var ours, theirs map[string]string
-	q := admin.Request{Op: admin.OpUsers, Pairing: &admin.Pairing{Pair: own.Part().Pair}}
-	if err := errors.Join(s.own.wide.Do(ctx, q, &ours), peer.Do(ctx, q, &theirs)); err != nil {
-		return fmt.Errorf("compare the clusters' users: %w", err)
-	}
-	all := slices.Concat(slices.Collect(maps.Keys(ours)), slices.Collect(maps.Keys(theirs)))
-	differing := slices.DeleteFunc(all, func(name string) bool { return ours[name] == theirs[name] })
-	if slices.Sort(differing); len(differing) > 0 {
-		return lasting{fmt.Errorf("the peer has other users, rights or passwords, so give it the primary's: %s", strings.Join(slices.Compact(differing), ", "))}
-	}
-	return nil
-}

@@ -38,6 +38,7 @@ func (o *Operator) Promote(ctx context.Context, dryRun, acceptTorn bool) error {
 	if after.Mode != admin.Primary {
 		return errors.New("the node that was asked has not heard of the promotion yet: run this again")
 	}
+	after.OtherUsers = before.OtherUsers
 	o.printf("%s", describeLoss(after, before.MarkAgeSeconds-after.Mark.Sub(before.Mark).Seconds()))
 	err := o.wait(ctx, func(status *admin.Status) (string, bool) {
 		stalled := slices.ContainsFunc(status.AllPartitions(), func(p admin.Partition) bool { return !p.Serving })
@@ -57,6 +58,9 @@ func describeLoss(r admin.Reign, ageSeconds float64) string {
 			kept += " (" + seconds(ageSeconds) + " ago)"
 		}
 		kept += " are kept, and any later ones are given up\n"
+	}
+	if r.OtherUsers {
+		kept += admin.OtherUsers + "\n"
 	}
 	return kept + "named consumers start again from a snapshot\n" +
 		"the former primary serves until baton standby reaches it, and its archives do not follow: start new ones\n"

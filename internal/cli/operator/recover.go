@@ -51,6 +51,10 @@ func (o *Operator) Recover(ctx context.Context, r Recovery) error {
 	if err := status.CheckLevel(); err != nil {
 		return err
 	}
+	if mode := status.Part().Mode; mode == admin.Standby || mode == admin.Loading { // with no map, a node knows of no mark
+		o.printf("This cluster is a standby, and a recovery leaves it no mark. Unless the primary ships it another,\n" +
+			"baton promote then needs --accept-torn.\n")
+	}
 	if status.Controller == "" {
 		o.printf("The cluster has no controller.\n")
 		for _, problem := range status.Problems {
@@ -140,12 +144,14 @@ func (o *Operator) force(ctx context.Context, r Recovery) error {
 
 func (o *Operator) awaitRecovered(ctx context.Context, losses []admin.Loss) error {
 	losses = slices.DeleteFunc(losses, func(l admin.Loss) bool { return l.Source == "" })
-	unloaded := 0
+	unloaded, unshipped := 0, false
 	if err := o.wait(ctx, func(status *admin.Status) (string, bool) {
-		unloaded = 0
+		unloaded, unshipped = 0, false
 		for _, l := range losses {
 			if row := status.Partition(l.Partition); row.Problem == partmap.AwaitsBackup {
 				unloaded++
+			} else if row.Problem == partmap.AwaitsShipper {
+				unshipped = true
 			} else if !row.Serving {
 				return "recovering", false
 			}
@@ -157,6 +163,9 @@ func (o *Operator) awaitRecovered(ctx context.Context, losses []admin.Loss) erro
 	o.printf("recovered %s\n", count(len(losses), "partition"))
 	if unloaded > 0 {
 		o.printf("the backup has yet to be loaded into %d of them: run baton restore again\n", unloaded)
+	}
+	if unshipped {
+		o.printf("the standby now waits for baton standby: if the primary is lost, run baton promote --accept-torn\n")
 	}
 	return nil
 }

@@ -28,6 +28,9 @@ const (
 // OpUsers returns a digest of each user of the node that was asked, even outside a cluster, salted with the Pair.
 const OpUsers Op = "users"
 
+// OtherUsers is the warning for Reign.OtherUsers.
+const OtherUsers = "its users, rights or passwords are not the primary's, so a promotion would change who may do what: the shipper's log names them"
+
 // OpFork returns, for each partition, the last record that a promoted cluster has of the former primary's, or 0 if its map does not say.
 const OpFork Op = "fork"
 
@@ -45,6 +48,10 @@ type Pairing struct {
 	MarkMs int64    `json:"mark_ms,omitempty"`
 	NowMs  int64    `json:"now_ms,omitempty"`
 	SkewMs int64    `json:"skew_ms,omitempty"`
+	// SentByMs, unless 0, is a time that the standby's steady clock had yet to pass at NowMs. It shows up a late request.
+	SentByMs int64 `json:"sent_by_ms,omitempty" cbor:"-"`
+	// Users has the primary's digests, for a standby's node to compare its own with from then on.
+	Users map[string]string `json:"users,omitzero" cbor:"-"`
 	// ArrivedMs is set by the node that is asked, from its steady clock.
 	ArrivedMs int64 `json:"-" cbor:"ArrivedMs"`
 	// AcceptTorn promotes a standby that has no mark, with whatever each log has.
@@ -72,6 +79,10 @@ type Reign struct {
 	Mark time.Time `json:"mark,omitzero"`
 	// MarkAgeSeconds is about how much of the primary's time a promotion would lose. Only a standby has it.
 	MarkAgeSeconds float64 `json:"mark_age_seconds,omitempty"`
+	// ClockMs is the steady clock of the standby's node that answered.
+	ClockMs int64 `json:"clock_ms,omitempty"`
+	// OtherUsers says that this node's users, rights or passwords are not the primary's, as a shipper last told them.
+	OtherUsers bool `json:"other_users,omitempty"`
 	// Promoted is the epoch at which this cluster was, or 0.
 	Promoted uint32 `json:"promoted,omitempty"`
 }

@@ -13,6 +13,8 @@ import (
 const (
 	// The clock is corrected by at most one part in slewRatio of the time that passes.
 	slewRatio = 100
+	// stepTime is how long a standby's nodes get to step to a new skew, before they heed each other's clocks again.
+	stepTime = 5 * time.Second
 	// inStep is how far it may be from its peers' clocks before it takes their time, if it can.
 	inStep = 10 * time.Millisecond
 )
@@ -33,11 +35,16 @@ const (
 //
 // After a stop of the whole cluster the clock counts on from the times that the nodes saved (saved_clock.go). If the
 // wall clocks were set back meanwhile, the skew first grows to fit.
+//
+// A standby's clock must stay near its primary's. So there a change of the skew moves the clock, if that does not fit it.
 type Clock struct {
 	offset atomic.Int64 // from an Instant to Unix nanoseconds; 0 until it is set
 	margin atomic.Int64
 	seenAt [anyUse]host.Instant // when each use was last seen
 	waited host.Instant
+
+	skewMs     int64 // the map's, when last seen
+	stepsUntil host.Instant
 }
 
 // uses are the offset's last bits, which say what the time has been used for since that last changed. They share a
@@ -205,7 +212,17 @@ func (a *Agent) setClock(now host.Instant) {
 	offset, skew := time.Duration(a.Clock.offset.Load()), millis(m.SkewMs)
 	enough := len(r.walls) >= min(3, len(m.Nodes)) // for a median to outvote one wrong clock
 	wall := medianAfter(r.walls, cmp.Or(offset, r.passed)-skew, step)
+	if c := a.Clock; m.SkewMs != c.skewMs {
+		if c.skewMs = m.SkewMs; offset != 0 {
+			c.stepsUntil = now.Add(stepTime)
+		}
+	}
 	switch {
+	case now < a.Clock.stepsUntil && m.Reign.Mirrors():
+		if by := wall + skew - offset; by.Abs() > step && r.agreed(step) {
+			a.Clock.add(by, now)
+			a.forgetPauses(now)
+		}
 	case offset != 0 && (enough || len(m.Nodes) == 3 && len(r.walls) == 2 && r.agreed(step)): // whatever the third shows
 		if most := a.period / slewRatio; enough { // two would leave the third behind, which cannot follow just one of them
 			offset += a.keepInStep(r.behind(offset), now)

@@ -97,8 +97,20 @@ func (d *draft) commitMark(r partmap.Reign, q *admin.Pairing) error {
 		return nil
 	}
 	r.Mark, r.MarkMs, r.MarkSkewMs = mark, q.MarkMs, q.SkewMs
+	d.adoptSkew(&r)
 	d.Reign = &r
 	return nil
+}
+
+// adoptSkew gives a standby the primary's skew, if one region's wall clocks have been put right, and so agree with the
+// other's while the steady clocks do not. The nodes then step their steady clocks, by which a standby keeps nothing.
+func (d *draft) adoptSkew(r *partmap.Reign) {
+	by, step := r.MarkSkewMs-d.m.SkewMs, d.Timing.ClockStep.Milliseconds()
+	if left := r.AheadMs + by; d.SkewByMs != 0 || max(by, -by) <= step || max(left, -left) > step {
+		return
+	}
+	d.SkewByMs, r.AheadMs = by, max(r.AheadMs, 0)+step // which holds before the step and after it
+	d.Log.Warn("one region's clocks have been set, so this standby takes the primary's time", "by", time.Duration(by)*time.Millisecond)
 }
 
 func (d *draft) promote(r partmap.Reign, q *admin.Pairing, dryRun bool) error {

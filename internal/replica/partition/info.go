@@ -23,7 +23,7 @@ func (c *Copy) problem(m *partmap.Map) string {
 	case l.phase == preparing && c.log.Last.Index == 0 && m.RestoredEpoch != 0:
 		return partmap.AwaitsBackup
 	case l.mirror.awaited():
-		return "waiting for its data from baton standby"
+		return partmap.AwaitsShipper
 	case !l.outwaited:
 		return "waiting for earlier leases to run out"
 	case f != nil && !m.Live(f.Member):

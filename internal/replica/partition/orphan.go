@@ -25,8 +25,7 @@ func (c *Copy) mayDiscard(m *partmap.Map) bool {
 func (c *Copy) restarts() bool { return c.loadedBranch != 0 && c.loadedBranch == c.log.Branch.ID }
 
 func (c *Copy) unvetted(m *partmap.Map) bool {
-	// All that a standby has came from the primary, and its active has no branch by which to compare.
-	return !m.Reign.Mirrors() && c.vetting.Lacks(&c.log, c.vetting.Due(m, c.id))
+	return c.vetting.Lacks(&c.log, c.vetting.Due(m, c.id))
 }
 
 // mayBeGivenUp is unvetted, and also true while the node's map may lack a recovery. A map that has this boot has all
@@ -72,6 +71,7 @@ type Vetting struct {
 	Active   partmap.NodeID
 	epoch    record.Epoch
 	recovery upkeep.Recovery
+	standby  bool // so the active's epoch has no branch
 }
 
 func (c *Copy) tickVetting(t *Tick, d *Duties) {
@@ -91,19 +91,23 @@ func (c *Copy) tickVetting(t *Tick, d *Duties) {
 	case c.lead != nil && c.lead.entry.Index == e.Index:
 		c.vetting.Pass(r)
 	case c.lead == nil && t.Map.Live(e.Active):
-		d.Vettings = append(d.Vettings, Vetting{c, e.Active.Node, e.Epoch, r})
+		d.Vettings = append(d.Vettings, Vetting{c, e.Active.Node, e.Epoch, r, t.Map.Reign.Mirrors()})
 	}
 }
 
 // Compare takes the active's failover log.
 func (v Vetting) Compare(active record.FailoverLog) {
-	if len(active) == 0 || active[len(active)-1].ID.Epoch() < v.epoch {
+	if len(active) == 0 || !v.standby && active[len(active)-1].ID.Epoch() < v.epoch {
 		return // it has yet to begin its epoch, and may have another log by then
 	}
 	c := v.Copy
 	c.lock()
 	defer c.unlock()
-	c.vetting.Compare(&c.log, active, v.recovery)
+	if v.standby {
+		c.vetting.CompareOnStandby(&c.log, active, v.recovery)
+	} else {
+		c.vetting.Compare(&c.log, active, v.recovery)
+	}
 	c.askForTick()
 }
 
