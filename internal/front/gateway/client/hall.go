@@ -79,8 +79,8 @@ func (g *Hall) LoginOf(user, password string) link.Login {
 
 // ServePipe takes a client of the node that the gateway is in.
 func (g *Hall) ServePipe(end *loop.PipeEnd, state *command.Client, password string, inDoubt pubsub.Doubts) {
-	state.ID = g.nextID()
-	c := newClient(g.Workers[state.ID%uint64(len(g.Workers))], g.plainPort, state.ID, state.Addr)
+	state.ID = g.LastID.Add(1)
+	c := newClient(g.Workers[g.Accepted.Add(1)%uint64(len(g.Workers))], g.plainPort, state.ID, state.Addr)
 	c.state, c.call.Client, c.desk.password = state, state, password
 	c.out.Proto = state.Labels().Proto
 	g.Roster.Seat(c, c.state.ID, conn.KindOf(c.state.Rights))
@@ -96,7 +96,7 @@ const stuckTime = 5 * time.Second
 
 // Welcome takes a new connection, which has come through a door.
 func (g *Hall) Welcome(conn host.Conn, asCluster bool, d *pubsub.Door) {
-	c := g.clientFor(conn, asCluster, g.nextID())
+	c := g.clientFor(conn, asCluster, g.LastID.Add(1), g.Accepted.Add(1))
 	g.seat(c, conn, func() {
 		c.attach(conn)
 		c.advanceTrail()
@@ -104,17 +104,13 @@ func (g *Hall) Welcome(conn host.Conn, asCluster bool, d *pubsub.Door) {
 	c.worker.Do(d.Pass())
 }
 
-func (g *Hall) nextID() uint64 {
-	g.Accepted.Add(1)
-	return g.LastID.Add(1)
-}
-
-func (g *Hall) clientFor(raw host.Conn, asCluster bool, id uint64) *client {
+// clientFor chooses a worker by the turn, which counts connections.
+func (g *Hall) clientFor(raw host.Conn, asCluster bool, id, turn uint64) *client {
 	p := g.plainPort
 	if asCluster {
 		p = g.clusterPort
 	}
-	return newClient(g.Workers[conn.WorkerFor(id, len(g.Workers))], p, id, raw.RemoteAddr().String())
+	return newClient(g.Workers[conn.WorkerFor(turn, len(g.Workers))], p, id, raw.RemoteAddr().String())
 }
 
 // seat has the client's worker call attach, or else turns the connection away.

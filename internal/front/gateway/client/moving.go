@@ -181,7 +181,7 @@ const mapTime = time.Minute
 
 // Adopt is that of the gateway.
 func (g *Hall) Adopt(conn host.Conn, m *moving.Moved) {
-	c := g.clientFor(conn, m.ClusterPort, m.Client.ID)
+	c := g.clientFor(conn, m.ClusterPort, m.Client.ID, m.Client.ID)
 	admitted := c.state.Become(m.Client, g.Config.Users())
 	c.desk.password, c.out.Proto = g.LoginOf(m.Client.User, m.Client.Password).Password, m.Client.Proto
 	c.doubts, c.waited, c.failed, c.move.popWaited = m.Doubts, m.Waited, m.Failed, m.PopWaited
