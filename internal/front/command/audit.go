@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"strconv"
 	"strings"
 	"time"
 
@@ -34,7 +35,7 @@ func (c *Call) Note(e audit.Event) {
 			e.User = c.Client.Labels().User
 		}
 		if e.Kind <= audit.Refusal {
-			e.ClientInfo = c.Client.describe(c.Server.NowMs())
+			e.ClientInfo = c.Client.describe(c.Server.NowMs(), fixedFields)
 		}
 		log.Note(e)
 	}
@@ -51,6 +52,20 @@ func (c *Call) NoteRefusal(s *Spec, args [][]byte, why string, in Context) {
 	}
 }
 
+// KeepRefusal is NoteRefusal inside a job, which may yet be undone and run again.
+func (c *Call) KeepRefusal(s *Spec, args [][]byte, why string, in Context) {
+	if strings.HasPrefix(why, "NOPERM") {
+		c.Refusals = append(c.Refusals, c.Client.refusal(s, args, why, in))
+	}
+}
+
+// NoteRefusals follows the last run of a job.
+func (c *Call) NoteRefusals() {
+	for i := range c.Refusals {
+		c.Note(c.Refusals[i])
+	}
+}
+
 // NoteReply is NoteRefusal for a command that checks for itself, or that a node has answered.
 func (c *Call) NoteReply(s *Spec, reply []byte) {
 	in := AtTop
@@ -60,7 +75,7 @@ func (c *Call) NoteReply(s *Spec, reply []byte) {
 		return
 	}
 	if why := bytes.TrimPrefix(reply, []byte("-")); bytes.HasPrefix(why, []byte("NOPERM")) {
-		c.NoteRefusal(s, nil, string(why[:min(len(why), 256)]), in)
+		c.NoteRefusal(s, nil, string(why[:min(len(why), 8<<10)]), in)
 	}
 }
 
@@ -88,7 +103,9 @@ func (cl *Client) grounds(s *Spec, args [][]byte, why string) (reason, object st
 			}
 		}
 	}
-	return "key", ""
+	quoted, _ := strconv.QuotedPrefix(strings.TrimPrefix(why, ErrTextNoKey+" ")) // as a script's refusal has it
+	key, _ := strconv.Unquote(quoted)
+	return "key", key
 }
 
 // NoteStart notes a command that has been admitted, if it is an operator's.

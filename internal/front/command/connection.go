@@ -184,22 +184,25 @@ func clientSwitch(c *Call) {
 	}
 }
 
-func clientInfo(c *Call) { c.describeClients([]*Client{c.Client}) }
+// fixedFields are not kept, but redis-py 4.3 cannot read CLIENT INFO or ACL LOG without them.
+const fixedFields = " idle=0 sub=0 psub=0 multi=-1 qbuf=0 qbuf-free=0 argv-mem=0 obl=0 oll=0 omem=0 tot-mem=0"
+
+func clientInfo(c *Call) { c.Out.Verbatim(c.Client.describe(c.Server.NowMs(), fixedFields) + "\n") }
 
 func (c *Call) describeClients(clients []*Client) {
 	slices.SortFunc(clients, func(a, b *Client) int { return cmp.Compare(a.ID, b.ID) })
 	var text strings.Builder
 	now := c.Server.NowMs()
 	for _, cl := range clients {
-		text.WriteString(cl.describe(now) + "\n")
+		text.WriteString(cl.describe(now, "") + "\n")
 	}
 	c.Out.Verbatim(text.String())
 }
 
-func (cl *Client) describe(nowMs int64) string {
+func (cl *Client) describe(nowMs int64, more string) string {
 	l := cl.Labels()
-	return fmt.Sprintf("id=%d addr=%s laddr=%s name=%s age=%d db=%d user=%s resp=%d lib-name=%s lib-ver=%s",
-		cl.ID, cl.Addr, cl.LocalAddr, l.Name, (nowMs-cl.CreatedMs)/1000, l.Database, l.User, l.Proto, l.LibName, l.LibVersion)
+	return fmt.Sprintf("id=%d addr=%s laddr=%s name=%s age=%d db=%d%s user=%s resp=%d lib-name=%s lib-ver=%s",
+		cl.ID, cl.Addr, cl.LocalAddr, l.Name, (nowMs-cl.CreatedMs)/1000, l.Database, more, l.User, l.Proto, l.LibName, l.LibVersion)
 }
 
 func clientList(c *Call) {

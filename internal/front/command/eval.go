@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -152,7 +153,7 @@ func RunScript(c *Call, b Budget) error {
 		c.Out.Buf = slices.Insert(c.Out.Buf, start+1, []byte("ERR ")...)
 	}
 	if host.refused != nil && err == nil {
-		c.Note(*host.refused)
+		c.Refusals = append(c.Refusals, *host.refused)
 	}
 	c.HandedOver, c.TookOut, *host = host.call.HandedOver, c.TookOut || host.call.TookOut, scriptHost{}
 	hosts.Put(host)
@@ -270,8 +271,14 @@ func (h *scriptHost) admit(args [][]byte) (*Spec, string) {
 	case slot >= 0 && h.slot < 0:
 		return nil, "ERR Script attempted to access a key but declared none: pass a key of the same slot in KEYS"
 	}
-	if errText = cl.permit(s, args); errText != "" && h.refused == nil && strings.HasPrefix(errText, "NOPERM") {
-		h.refused = new(cl.refusal(s, args, errText, InScript))
+	if errText = cl.permit(s, args); strings.HasPrefix(errText, "NOPERM") {
+		refusal := cl.refusal(s, args, errText, InScript)
+		if h.refused == nil {
+			h.refused = new(refusal)
+		}
+		if errText == ErrTextNoKey { // a gateway has only this text for its audit log
+			errText += " " + strconv.Quote(refusal.Object)
+		}
 	}
 	return s, errText
 }

@@ -53,6 +53,7 @@ type Executor struct {
 	message record.Message
 	owed    bool // see job
 	popped  int  // for the job's HeldReply
+	lookups lookups
 	// Failed says that there has been a refusal, a doubt or a job's failure since the last MULTI or DISCARD.
 	Failed bool
 }
@@ -176,7 +177,9 @@ func (x *Executor) Attempt(j *Job, c *partition.Copy) partition.Verdict {
 		if err == nil && t.NeedsBooking() { // which a worker cannot wait for
 			err = command.ErrOverBudget
 		}
-		err = j.finish(t, !locked, err, x.Out.Buf[start:], &g)
+		if err = j.finish(t, !locked, err, x.Out.Buf[start:], &g); err == nil {
+			x.noteEnd(j, &x.Call)
+		}
 	}
 	if err == nil {
 		x.Hold(&g, start, writes).answers(j)
@@ -225,6 +228,7 @@ func (x *Executor) RunKeyless(j *Job) (done bool) {
 		x.Out.Buf = x.Out.Buf[:start]
 		x.FailJob(jobError(err))
 	default:
+		x.noteEnd(j, &x.Call)
 		x.holdMail(j, start)
 	}
 	return true

@@ -263,7 +263,7 @@ func (j *Job) runSteps(call *command.Call, t *partition.Txn, steps int) error {
 		}
 		switch call.Args = st.Args; {
 		case why != "":
-			call.NoteRefusal(st.Spec, st.Args, why, command.InMulti)
+			call.KeepRefusal(st.Spec, st.Args, why, command.InMulti)
 			call.Out.Error(why)
 		case st.Tried != nil:
 			call.Out.Raw(st.Tried)

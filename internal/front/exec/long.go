@@ -123,7 +123,8 @@ func (x *Executor) runElsewhere(start func(func(*scheduler.Job)), j *Job, t *par
 	}
 	x.Schedule(start, func(thread *scheduler.Job, out *resp.Writer) func() {
 		var g partition.Gate
-		err := x.runMetered(j, &command.Call{Out: out, Client: client, Server: x.Env.Commands, Channels: x, MarginMs: marginMs}, t, command.FullSteps)
+		call := &command.Call{Out: out, Client: client, Server: x.Env.Commands, Channels: x, MarginMs: marginMs}
+		err := x.runMetered(j, call, t, command.FullSteps)
 		if t != nil && err == nil && t.NeedsBooking() {
 			thread.Wait(func() {
 				if !t.Book() {
@@ -157,6 +158,9 @@ func (x *Executor) runElsewhere(start func(func(*scheduler.Job)), j *Job, t *par
 			out.Error(jobError(err))
 		}
 		return func() {
+			if err == nil {
+				x.noteEnd(j, call)
+			}
 			if x.Failed = x.Failed || err != nil; t == nil {
 				x.holdMail(j, x.ReplyStart)
 				return

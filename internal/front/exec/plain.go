@@ -6,8 +6,10 @@ import (
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/invariant"
 	"example.com/baton/internal/replica/admit"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
@@ -51,6 +53,9 @@ func (s *surprise) Publish(record.Message) (int, string) {
 	s.met = true
 	return 0, ""
 }
+
+// A numbered read's reply on the short way is never too long to log. Otherwise this does not compile.
+const _ = uint(once.MaxPeekBytes - SmallBytes)
 
 // IsPlain reports whether a command may be a step on the short way.
 func IsPlain(spec *command.Spec) bool {
@@ -119,7 +124,7 @@ func (p *Plain) Glance(spec *command.Spec, args [][]byte, e *partition.Errand, s
 		c.DropGlance()
 		return NotRun
 	}
-	keys.CountGlance()
+	keys.CountGlance(v, nowMs)
 	w.sampler.skip--
 	w.tally.Glanced(spec, v.Exists())
 	if e.Shares && c.ShareGlance(slot, w.Txn.Lane, &p.Awaited) {
@@ -170,11 +175,15 @@ func (p *Plain) Run(client *command.Client, e *partition.Errand) (done bool) {
 	}
 	t.Tx.CountCommands(len(j.Steps))
 	hits, misses := t.Tx.Hits, t.Tx.Misses
+	fits := !invariant.Checked || j.Numbered == nil || t.MayStore(out.Buf[len(before):])
+	onlyExpires := invariant.Checked && (t.Tx.LoggedBytes() > record.MaxBytes || t.Tx.LeftDue() != nil)
 	if j.commit(t, false, out.Buf[len(before):], &p.Gate) != nil {
 		out.Buf = before
 		return false
 	}
+	invariant.Must(fits && !onlyExpires, "a job on the short way needs neither MayStore nor KeepOnlyExpiries")
 	w.tally.Looked(hits, misses)
+	p.call.NoteRefusals()
 	if w.sampler.skip--; sampled {
 		p.x.noteSample(j, client, int(e.Copy.ID()), began)
 	}
@@ -199,7 +208,7 @@ func (p *Plain) runSteps(client *command.Client, t *partition.Txn, e *partition.
 	j, call, out := &p.Job, &p.call, p.call.Out
 	before := out.Buf
 	j.Access, j.brief, j.short = client.Access, true, true
-	call.Client, call.Tx, call.HandedOver, call.TookOut = client, t.Tx, 0, false
+	call.Client, call.Tx, call.HandedOver, call.TookOut, call.Refusals = client, t.Tx, 0, false, nil
 	out.Room, p.surprise.met = &p.surprise, false
 	t.Tx.Expect(e.Key, &e.Lookahead)
 	err := j.runSteps(call, t, command.QuickSteps)

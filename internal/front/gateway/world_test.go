@@ -108,7 +108,7 @@ func (w *world) start(i int) {
 		Join:    []string{fmt.Sprint("n", (i+1)%3, ":8000"), fmt.Sprint("n", (i+2)%3, ":8000")},
 		Version: "test", Users: w.config.Users, Log: slog.New(slog.DiscardHandler), Arena: arena, Workers: 1, MaxConnections: 100,
 		MemoryLimit: 1 << 30, JournalBytes: 16 << 20, HistoryBudget: w.historyBudget, FailureTimeout: node.DefaultFailureTimeout, RebuildAfter: time.Hour,
-		AllowanceBytes: w.allowanceBytes, GeneralWay: w.generalWay, ReadLeases: w.leases,
+		AllowanceBytes: w.allowanceBytes, GeneralWay: w.generalWay, ReadLeases: w.leases, Audit: w.config.Audit,
 	}
 	if w.nodes[i] = nil; w.alone {
 		config.Join = nil

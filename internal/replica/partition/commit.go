@@ -74,6 +74,9 @@ func (t *Txn) Append(detached bool, g *Gate) error {
 	} else if err == nil && t.isHeldUp() {
 		err = ErrOnLoan
 	}
+	if err == nil {
+		t.Tx.CountUses()
+	}
 	switch {
 	case err != nil:
 		t.undo(detached)

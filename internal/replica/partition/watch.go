@@ -14,7 +14,7 @@ type Watch struct {
 func (t *Txn) ExpireBeforeWatch(keys [][]byte) bool {
 	for _, key := range keys {
 		if t.Tx.Held[string(key)] == 0 {
-			t.Tx.Get(key)
+			t.Tx.Examine(key)
 		}
 	}
 	t.Tx.KeepOnlyExpiries()
@@ -35,7 +35,7 @@ func (t *Txn) Unchanged(watches []Watch) bool {
 		if w.lead != t.lead || !t.lead.watches.Unchanged(w.key, w.since) {
 			return false
 		}
-		t.Tx.Get([]byte(w.key))
+		t.Tx.Examine([]byte(w.key))
 		if _, expired := t.Tx.Changes(); expired > 0 { // those of all the keys might not fit in a record
 			return false
 		}
@@ -52,7 +52,7 @@ func (t *Txn) UnchangedSince(key []byte, since Receipt) bool {
 		return false
 	}
 	before := t.Tx.LoggedBytes()
-	t.Tx.Get(key)
+	t.Tx.Examine(key)
 	return t.Tx.LoggedBytes() == before
 }
 

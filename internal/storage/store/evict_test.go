@@ -44,13 +44,15 @@ func TestEachPolicyEvictsItsOwnKeysFirst(t *testing.T) {
 				tx.SetString(cacheKey(i), make([]byte, 100), [...]int64{c.nowMs + 1e7, c.nowMs + 1e7, c.nowMs + 1e8, 0}[i%4])
 				for n := 0; i%4 == 0 && n < 300; n++ {
 					tx.Get(cacheKey(i))
+					tx.CountUses()
 				}
 			})
 		}
 		for i := range keys {
 			c.do(func(tx *Tx) {
 				if tx.Inspect(cacheKey(i)); i%4 == 1 {
-					c.Glance(cacheKey(i), new(Lookahead), c.nowMs)
+					v, _ := c.Glance(cacheKey(i), new(Lookahead), c.nowMs)
+					c.CountGlance(v, c.nowMs)
 				}
 			})
 		}

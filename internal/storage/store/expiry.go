@@ -183,6 +183,7 @@ func (tx *Tx) KeepOnlyExpiries() bool {
 
 func (tx *Tx) keepOnlyExpiries() bool {
 	tx.finishEdit()
+	tx.store.cache.forgetUncounted()
 	var keys [][]byte
 	changes, leftDue, long, held, met := tx.buf, tx.leftDue, tx.long, tx.Held, tx.met
 	for rest := changes[tx.start:]; len(rest) > 0; {

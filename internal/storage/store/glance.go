@@ -9,15 +9,19 @@ func (s *Store) Glance(key []byte, l *Lookahead, nowMs int64) (v Value, ok bool)
 		g := t.segmentAt(uint64(h.place()))
 		i := g.find(h, key)
 		if v = g.slots()[i].value(); s.cache != nil {
-			s.noteUse(position{h, g, i}, nowMs)
+			s.cache.glanced = position{h, g, i}
 		}
 	}
 	v.mem = &s.memory
 	return v, !isDue(v.deadline, nowMs) && (s.deadlines == nil || v.Type() != record.Hash)
 }
 
-// CountGlance adds a command that has needed only Glance to the store's Commands.
-func (s *Store) CountGlance() { s.glances++ }
+// CountGlance follows a Glance that has given its reply. It adds that to the store's Commands, and notes the key's use.
+func (s *Store) CountGlance(v Value, nowMs int64) {
+	if s.glances++; s.cache != nil && v.Exists() {
+		s.noteUse(s.cache.glanced, nowMs, true)
+	}
+}
 
 // IsShort reports whether a value, which must exist, is of a type and held in one piece of under so many bytes.
 func (v Value) IsShort(t record.Type, bytes int) bool {

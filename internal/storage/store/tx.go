@@ -61,6 +61,7 @@ func (s *Store) Begin(nowMs int64, buf []byte) *Tx {
 	tx.now, tx.buf, tx.count, tx.steps, tx.ended = nowMs, buf, 0, len(s.undo.steps), false
 	tx.nowUs, tx.start, tx.patience, tx.long, tx.leftDue = 0, len(buf), quickPatience, false, false
 	tx.overdraft = s.overdraft
+	s.cache.forgetUncounted()
 	tx.Usage, tx.Limit, tx.bytesAtBegin, tx.refused, tx.gapBytes = Usage{}, 0, s.Bytes(), false, 0
 	tx.loggedWhole, tx.hiddenMs, tx.passedMs, tx.Held, tx.met, tx.Told = nil, 0, 0, nil, 0, nil
 	return tx
@@ -247,7 +248,7 @@ func (tx *Tx) lookUp(key []byte, withFields bool) position {
 		p = tx.expireDueFields(p, key)
 	}
 	if tx.store.cache != nil && !tx.replaying {
-		tx.store.noteUse(p, tx.now)
+		tx.noteLookup(p, key)
 	}
 	return p
 }

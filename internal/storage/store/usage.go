@@ -7,7 +7,7 @@ import (
 
 // MemoryBytes estimates what a key takes, or is 0 if it is missing.
 func (tx *Tx) MemoryBytes(key []byte) int {
-	return tx.Get(key).memoryBytes() + tx.FieldDeadlines(key).set.memoryBytes()
+	return tx.Examine(key).memoryBytes() + tx.FieldDeadlines(key).set.memoryBytes()
 }
 
 // tableBytes is a key's part of a table that is as full as usual.

@@ -1,7 +1,10 @@
 package store
 
 import (
+	"bytes"
+	"cmp"
 	"math/rand/v2"
+	"slices"
 	"unsafe"
 
 	"example.com/baton/internal/storage/eviction"
@@ -33,7 +36,15 @@ type cache struct {
 	random rand.PCG
 	place  uint64      // where the search for keys to evict goes on
 	sample []candidate // kept for its memory
+
+	// A frequency rises only once a Tx is sure to give its reply, since a job may be tried several times.
+	uncounted []hashedKey
+	names     []byte   // of those
+	glanced   position // of the last Glance
 }
+
+// maxUncountedBytes bounds the memory for one Tx's uses. Any more do not raise a frequency.
+const maxUncountedBytes = 64 << 10
 
 // SetEviction starts or ends the notes. Call it between Txs.
 func (s *Store) SetEviction(policy eviction.Policy, nowMs int64) {
@@ -107,19 +118,51 @@ func (c *cache) frequency(u use, nowMs int64) int {
 }
 
 // noteUse notes that the key at p, if there is one, has been read or written.
-func (s *Store) noteUse(p position, nowMs int64) {
+func (s *Store) noteUse(p position, nowMs int64, counts bool) {
 	if !p.value().Exists() {
 		return
 	}
 	c, u := s.cache, s.cache.fresh(nowMs)
 	if c.counts {
 		n := c.frequency(c.useOf(p.segment, p.index), nowMs)
-		if odds := max(n-firstFrequency, 0)*frequencyFactor + 1; n < mostFrequency && c.random.Uint64()%uint64(odds) == 0 {
+		if odds := max(n-firstFrequency, 0)*frequencyFactor + 1; counts && n < mostFrequency && c.random.Uint64()%uint64(odds) == 0 {
 			n++
 		}
 		u = u&^0xff | use(n)
 	}
 	s.setUse(p, u)
+}
+
+// noteLookup notes the time of a use at once, so that the Tx does not evict that key, and leaves its count to CountUses.
+func (tx *Tx) noteLookup(p position, key []byte) {
+	c := tx.store.cache
+	tx.store.noteUse(p, tx.now, false)
+	if c.counts && p.value().Exists() && len(c.names)+len(key)+len(c.uncounted)*int(unsafe.Sizeof(hashedKey{})) <= maxUncountedBytes {
+		c.names = append(c.names, key...)
+		c.uncounted = append(c.uncounted, hashedKey{c.names[len(c.names)-len(key):], p.hash})
+	}
+}
+
+// CountUses counts one use of each key that the Tx has looked up. Call it before the end of a Tx that is not to run again.
+func (tx *Tx) CountUses() {
+	if c := tx.store.cache; c != nil { // so that the usual case is inlined
+		tx.countUses(c)
+	}
+}
+
+func (tx *Tx) countUses(c *cache) {
+	byHash := func(a, b hashedKey) int { return cmp.Or(cmp.Compare(a.hash, b.hash), bytes.Compare(a.key, b.key)) }
+	slices.SortFunc(c.uncounted, byHash)
+	for _, k := range slices.CompactFunc(c.uncounted, func(a, b hashedKey) bool { return byHash(a, b) == 0 }) {
+		tx.store.noteUse(tx.store.keys.find(k.hash, k.key), tx.now, true)
+	}
+	c.forgetUncounted()
+}
+
+func (c *cache) forgetUncounted() {
+	if c != nil {
+		c.uncounted, c.names = c.uncounted[:0], c.names[:0]
+	}
 }
 
 func (s *Store) setUse(p position, u use) {
@@ -134,6 +177,15 @@ func (tx *Tx) Inspect(key []byte) Value {
 	c := tx.store.cache
 	tx.store.cache = nil
 	v, _ := tx.Peek(key)
+	tx.store.cache = c
+	return v
+}
+
+// Examine is Get for such a command.
+func (tx *Tx) Examine(key []byte) Value {
+	c := tx.store.cache
+	tx.store.cache = nil
+	v := tx.Get(key)
 	tx.store.cache = c
 	return v
 }
