@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/pelletier/go-toml/v2"
 	"go.yaml.in/yaml/v3"
@@ -39,10 +40,23 @@ func readFile(path string) (map[string]any, error) {
 		}
 		values[name] = value
 	})
+	if err != nil {
+		err = errors.Join(pastedCharacter(text), err)
+	}
 	if err := errors.Join(err, twice); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return values, nil
+}
+
+// pastedCharacter names the first that looks like a space or like nothing. A parser blames something else for it.
+func pastedCharacter(text string) error {
+	for i, r := range text {
+		if r > unicode.MaxASCII && unicode.In(r, unicode.White_Space, unicode.Cf) {
+			return fmt.Errorf("line %d has %U, an unusual space or invisible character: type that line again", 1+strings.Count(text[:i], "\n"), r)
+		}
+	}
+	return nil
 }
 
 func parseYAML(text string, add func(string, any)) error {
