@@ -57,6 +57,7 @@ An entry tells of the code as it was then, so some name packages that have since
 ## Gateways and clients
 
 - [gateway](gateway.md): What applications need from a gateway, and how it keeps their order through resends
+- [deadlines](deadlines.md): One rule for when a command is due, and why late writes are not all refused
 - [gateway-handover](gateway-handover.md): Replacing or restarting a gateway under its clients
 - [transactions](transactions.md): Loans and debts, by which nodes keep a transaction across partitions whole without locking its hot key
 - [glimpses](glimpses.md): Reading keys across slots with two messages to each node, not to each partition

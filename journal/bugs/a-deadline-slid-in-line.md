@@ -8,4 +8,4 @@
 
 **Fix.** Both ask one function whether the wait goes on.
 
-**Test.** `TestACommandThatLinesUpAfterATimeoutKeepsItsDeadline`.
+**Test.** `TestAPipelineWaitsOneTimeoutForAnOutage`. A deadline now goes with the command's arrival, so [nothing can slide](../deadlines.md).

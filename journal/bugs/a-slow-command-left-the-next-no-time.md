@@ -11,3 +11,5 @@
 We first gave it after any slow command, which broke `TestAWriteThatWaitsForAReadIsStillAnsweredInTime`: a slow plain command shows a slow link, where more time only keeps the client waiting. To count from any answer, as transactions do, would never let a long pipeline in a surge be late, and so never refuse it.
 
 **Test.** `TestACommandBehindASlowOneHasTimeOfItsOwn` got `UNKNOWN` before.
+
+**Since then,** [one rule for deadlines](../deadlines.md) has replaced that third. A slow transaction's time counts as its connection's work, unless it waited for an outage.

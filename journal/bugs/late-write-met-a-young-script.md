@@ -8,6 +8,6 @@
 
 **Tried, and undone.** A node handed back any request that had waited 100 ms for another command, however young that was. The write was then refused. But tests such as `TestAWriteThatRanBeforeALongScriptGetsItsReplyMeanwhile` failed, since commands that are served today got `UNAVAILABLE Overloaded`.
 
-**Left to try.** The gateway could take a plain write back shortly before its timeout, as it does a transaction across partitions.
+**Fix.** Under [the one rule for deadlines](../deadlines.md), a read that its node keeps and then answers costs the write behind it no time. If the node has handed requests back for a slow command within the last timeout, a write with under a third left is refused unsent.
 
-**Still open.** `TestKnownIssueAWriteThatStartsLateBehindAYoungScriptIsInDoubt` shows it.
+**Test.** `TestAWriteBehindALongScriptIsNotLeftInDoubtByTheNext` got `UNKNOWN` in both cases before.

@@ -214,28 +214,3 @@ func TestATransactionThatIsSentIntoAnOutageIsAnsweredAtItsTimeout(t *testing.T) 
 	}
 	w.takesAtMost(gateway.DefaultTimeout+10*ms, func() { c.says(incrBoth("a", "b"), "-UNKNOWN…") })
 }
-
-// journal/bugs/a-slow-command-left-the-next-no-time.md
-func TestACommandBehindASlowOneHasTimeOfItsOwn(t *testing.T) {
-	t.Parallel()
-	for _, command := range []string{"INCR %s", "EVAL return~redis.call('incr',KEYS[1]) 1 %s"} {
-		t.Run(command[:4], func(t *testing.T) {
-			w := newWorld(t, gateway.Config{})
-			far := w.keyApartFrom("a")
-			command, slow := fmt.Sprintf(command, far), "EXISTS a "+far
-			c, operator := w.dial().says(slow, ":0", command, ":1"), w.dialFrom(w.clients, w.active(far).Name()+":7000").says("PING", "+PONG")
-			w.pass(2 * time.Second)
-			w.Cut(w.front, w.active("a"))
-			began := w.Now()
-			c.send(slow, command)
-			w.pass(1400 * ms)
-			operator.says("BATON PAUSE 1 400", "+OK")
-			w.Heal(w.front, w.active("a"))
-			c.expect(":1")
-			operator.says("BATON PAUSE 2 400", "+OK")
-			if c.expect(":2"); w.Now()-began < gateway.DefaultTimeout {
-				t.Error("both fitted in one timeout")
-			}
-		})
-	}
-}

@@ -235,7 +235,8 @@ func TestClientsThatDoNotReadTheirElementsStopNoSmallPop(t *testing.T) {
 	}
 	c.says("LPOP small", `$"1"`, "BLPOP small 0", pair("small", "2"), "EVAL return~redis.call('LPOP',KEYS[1]) 1 small", `$"3"`)
 	c.says("MULTI", "+OK", "LPOP small", "+QUEUED", "INCR "+far, "+QUEUED", "EXEC", `*[$"4" :1]`)
-	c.says("LPOP large", "-UNAVAILABLE Too many…", "BLPOP large 0.1", "-UNAVAILABLE…", "EVAL return~redis.call('LPOP',KEYS[1]) 1 large", "-UNAVAILABLE Too many…")
+	c.says("LPOP large", "-UNAVAILABLE Too many…", "BLPOP large 0.1", "-UNAVAILABLE…")
+	c.says("EVAL return~redis.call('LPOP',KEYS[1]) 1 large", "-UNAVAILABLE Too many…")
 	c.says("MULTI", "+OK", "LPOP small", "+QUEUED", "LPOP large", "+QUEUED", "INCR "+far, "+QUEUED", "EXEC", "-UNAVAILABLE Too many…")
 	c.says("LLEN small", ":1", "LLEN large", ":1", "GET "+far, `$"1"`).send("BLPOP large 0")
 	w.pass(5 * time.Second)

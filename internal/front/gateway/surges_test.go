@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/baton/internal/front/gateway"
-	"example.com/baton/internal/testing/known"
 )
 
 func TestASurgeOverManyPartitionsLeavesNoWriteInDoubt(t *testing.T) {
@@ -91,20 +90,4 @@ func TestASurgeOfScriptsOnAWorkerLeavesNoTransactionInDoubt(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestKnownIssueAWriteThatStartsLateBehindAYoungScriptIsInDoubt(t *testing.T) {
-	w := newWorld(t, gateway.Config{})
-	c, direct := w.dial().says("SET {a}n 0", "+OK"), w.dialer("a")()
-	active := w.active("a")
-	direct.runLongScript(1550 * ms)
-	c.send("GET {a}n", "INCR {a}n")
-	w.pass(1545 * ms)
-	w.Slow(active, w.front, 20*ms, 0) // so that the next script begins between the read and the write
-	direct.expect(":1")
-	w.pass(5 * ms)
-	w.dawdle = time.Second
-	direct.send(longScript)
-	reply := c.expect(`$"0"`).next().String()
-	known.Issue(t, strings.HasPrefix(reply, "-UNKNOWN"), "INCR got %s", reply)
 }

@@ -44,7 +44,9 @@ func TestAValueFromAnotherPartitionKeepsAFailedWatch(t *testing.T) {
 			b := w.keyApartFrom("a")
 			c := w.dial().says("SET a 100", "+OK")
 			w.Cut(w.front, w.active(b))
-			c.says("WATCH a "+b, "-UNAVAILABLE…", read, `$"100"`)
+			c.send("WATCH a " + b)
+			w.pass(500 * ms) // or a script would be due as soon as the WATCH is
+			c.send(read).expect("-UNAVAILABLE…", `$"100"`)
 			w.HealAll()
 			w.pass(time.Second)
 			c.says("MULTI", "+OK", "SET a 99", "+QUEUED", "EXEC", "N")

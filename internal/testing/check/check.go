@@ -162,6 +162,7 @@ func (k *checker) judge(s *survey) Report {
 		k.checkPartition(id)
 	}
 	k.checkUnserved()
+	k.checkDroughts()
 	k.checkCrossings()
 	k.fillInEvidence()
 	return k.report

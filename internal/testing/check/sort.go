@@ -18,6 +18,7 @@ func (k *checker) sort(c *call) {
 	k.noteTimedKeys(c)
 	k.noteNamed(c)
 	k.noteTurn(c)
+	k.noteDrought(c)
 	k.noteRun(c)
 	switch {
 	case isStreamCall(c):

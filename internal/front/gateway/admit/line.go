@@ -3,7 +3,6 @@ package admit
 import (
 	"container/heap"
 	"slices"
-	"time"
 
 	"example.com/baton/internal/platform/host"
 )
@@ -41,9 +40,6 @@ type Waiter struct {
 	ticket uint64
 	weight int
 	Until  host.Instant // when it looks again, if its turn has not come
-	// Due is when the last command that waited for a window times out, and HeldAt when it was first held (client/deadline.go).
-	HeldAt, Due host.Instant
-	Worked      time.Duration // goes with due
 }
 
 // LineUp puts a client that is in no line in one, until a time at the latest.

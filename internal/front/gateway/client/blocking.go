@@ -150,7 +150,7 @@ func (p *blockedPop) proceed(unsure bool) {
 	case late && p.sawEmpty:
 		c.out.NullArray()
 		p.endWith(start)
-	case w.Now >= p.due && (!p.ready() || c.account.Queues == nil || behindDoubt || p.lacksRoom() || c.waiting.Line != nil || c.account.QueueFor(p.slot).Late):
+	case w.Now >= p.due && (!p.ready() || w.Now >= c.withGrace(p.due) || c.account.Queues == nil || behindDoubt || p.lacksRoom() || c.waiting.Line != nil || c.account.QueueFor(p.slot).Late):
 		c.refuse(cmp.Or(c.unreachable(), errtext.Unavailable))
 		p.endWith(start)
 	case c.account.Queues == nil || behindDoubt:
@@ -192,7 +192,7 @@ func (p *blockedPop) startWrite() {
 		p.write.EndsBatch, p.write.Kind = true, kind
 		q.Load(p.write, weight)
 		c.Await(p.write)
-		p.write.Due = min(p.write.Due, max(p.due, w.Now.Add(w.Config.Timeout/10)))
+		p.write.Due = min(w.Now.Add(c.Timeout()), c.withGrace(p.due))
 		q.Add(p.write)
 	}
 }

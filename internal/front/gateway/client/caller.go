@@ -58,9 +58,13 @@ func (c *client) WriteAwaits(read *queue.Request) bool {
 }
 func (c *client) NoteRead(partition int) { c.readsOn.add(partition) }
 func (c *client) NoteReadNumbered()      { c.reads-- }
-func (c *client) NoteRenewal()           { c.logWait() }
 func (c *client) NoteGrowth(bytes int)   { c.heldBytes += bytes }
 func (c *client) CountGathers(by int)    { c.gathers += by }
+
+func (c *client) NoteRenewal(r *queue.Request) {
+	c.countWork(r, 0)
+	c.logWait()
+}
 
 // inParts returns the command that is starting, to be run in parts.
 func (c *client) inParts() spread.Command {

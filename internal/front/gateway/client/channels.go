@@ -43,7 +43,8 @@ func (c *client) performOnChannels(st *step) {
 			c.subscriber = &topics.Subscriber{Mailbox: c.worker.Hall.Office.NewMailbox(c.task)}
 		}
 		c.subscriber.Nodes, c.busy = &c.account.Nodes, true // which can change only while it has no topics
-		c.subscriber.Start(topics.ChangeOf(st.spec, st.args, &c.call))
+		c.changeDue = c.withGrace(c.due())
+		c.subscriber.Start(topics.ChangeOf(st.spec, st.args, &c.call), c.changeDue)
 	}
 }
 
@@ -83,6 +84,7 @@ func (c *client) takePushes(now host.Instant) pubsub.Taking {
 	c.logPushes(before)
 	if c.batchEnded = c.batchEnded || len(c.out.Buf) > before; t.Answer != nil {
 		c.busy = false
+		c.countChange()
 		c.advanceRun()
 		c.state.SetSubscribed(t.Answer.Subscribed)
 	}

@@ -232,6 +232,7 @@ func (c *client) process() {
 	}
 	if !c.Socket.Unread() {
 		c.backlogSince = 0
+		c.forgetArrivals()
 		c.waiting.RunDry(c.worker.Now)
 	} else if wasStalled {
 		c.task.Post() // the socket does not tell again of input that came meanwhile
@@ -360,6 +361,9 @@ func (c *client) finish() {
 		c.advanceTrail()
 	}
 	c.mindUpload(now)
+	if c.stalled {
+		c.noteBacklog()
+	}
 	deadline := c.deadline()
 	if now >= deadline {
 		if c.out.Blocked && !c.Closing() {

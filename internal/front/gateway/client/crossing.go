@@ -213,7 +213,6 @@ func (c *client) cross(r *queue.Request, x *queue.Crossing) {
 func (c *client) startCrossing(r *queue.Request, home int) {
 	c.worker.Counts.Crossings.Add(1)
 	c.Await(r)
-	c.allowForTurns(r)
 	if r.Crossing.Leads {
 		c.openBundle(r, home)
 	} else {
@@ -299,12 +298,4 @@ func (c *client) hasTurnIn(win *admit.Window) bool {
 
 func (c *client) hasReached(win *admit.Window) bool {
 	return c.waiting.Line == &win.Line || c.hasTurnIn(win)
-}
-
-// allowForTurns is given a crossing that starts. It needs several saves and perhaps a turn, so it gets more than the least
-// time if its client's earlier commands have used up the rest. If one of those has failed, the outage may well go on.
-func (c *client) allowForTurns(r *queue.Request) {
-	if c.failedAt < c.held.began {
-		r.Due = max(r.Due, c.answeredAt.Add(c.worker.AnswerTime()))
-	}
 }

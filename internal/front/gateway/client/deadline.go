@@ -1,87 +1,180 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	"example.com/baton/internal/front/gateway/queue"
+	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/platform/host"
 )
 
-// The time for which a command could not start counts against its timeout, and against that of the commands behind it.
-// Otherwise the client would give up before the gateway, and send them again.
+// A command is due a timeout after it arrived, plus the time for which its connection has been served since. Some clients
+// give a whole pipeline one timeout, and then send it again, so a wait must count against all the commands behind it.
+//
+// Only this file puts off a command that has yet to start. A request may be awaited past its due time (slowness.go), but
+// that gives the commands behind it nothing. So such graces never add up.
+
+const (
+	// unreadBytes is how much input may have arrived that cannot be seen yet, since kernels hold it.
+	unreadBytes = 4 << 20
+	// maxArrivals is enough to tell apart those of two timeouts, since ones that are closer than a 128th share an entry.
+	maxArrivals = 256
+)
+
+// clock is what a client's due times are worked out from.
+type clock struct {
+	arrivals []arrival     // of the input that has had to wait, oldest first
+	served   time.Duration // in all
+	judgedTo host.Instant  // the time before this has been counted as served, or never will be
+	// ownUntil is how long the input may wait for something that the client has asked for, or 0.
+	ownUntil host.Instant
+	// changeDue is when the change of subscriptions that is under way times out, or 0.
+	changeDue host.Instant
+}
+
+// arrival is the input before some offset.
+type arrival struct {
+	end     int64
+	at, due host.Instant
+}
 
 // held is the latest period in which a client's next command could not start. Until it ends, ended is Never.
-type held struct {
-	began, ended host.Instant
-	worked       time.Duration // the client's, when it began
-}
-
-// holdGoesOn reports that the last hold has not ended, or that a timeout has only just ended it. Otherwise a pipeline
-// would take one timeout after another.
-func (c *client) holdGoesOn() bool {
-	now := c.worker.Now
-	return c.held.ended == host.Never || c.held.ended == now && c.timedOutAt == now
-}
+type held struct{ began, ended host.Instant }
 
 // hold is called whenever the next command has to wait.
 func (c *client) hold() {
-	if !c.holdGoesOn() {
-		c.held = held{began: c.worker.Now, worked: c.worked}
+	if c.held.ended != host.Never {
+		c.held = held{c.worker.Now, host.Never}
 	}
-	c.held.ended = host.Never
 	c.extendRun()
 }
 
-// fixDue is called when the next command has to wait for a window.
-func (c *client) fixDue() {
-	c.waiting.Due, c.waiting.Worked = c.nextTimeout()
-	if c.waiting.HeldAt = c.worker.Now; c.holdGoesOn() {
-		c.waiting.HeldAt = c.held.began
+// noteArrival is called when input is left waiting.
+func (c *client) noteArrival(due host.Instant) {
+	offset := c.Socket.Offset()
+	a := arrival{offset + int64(c.Socket.Buffered()), c.worker.Now, due}
+	if c.Socket.Arriving() {
+		a.end += unreadBytes
 	}
-}
-
-// nextTimeout returns when a command that starts now times out, and how long the client had worked when that timeout began.
-// If it has waited for other commands rather than for its own partition, it gets long enough for a healthy one to answer.
-// That is longer if one was a slow crossing and none has failed: no outage goes on then, but it may well meet a lent key.
-func (c *client) nextTimeout() (due host.Instant, worked time.Duration) {
-	switch now, timeout := c.worker.Now, c.Timeout(); {
-	case c.held.ended < now:
-		return now.Add(timeout), c.worked
-	case c.held.ended == host.Never && c.held.began == c.waiting.HeldAt:
-		return c.waiting.Due, c.waiting.Worked
+	c.arrivals = slices.DeleteFunc(c.arrivals, func(old arrival) bool { return old.end <= offset })
+	switch n := len(c.arrivals); {
+	case n > 0 && a.end <= c.arrivals[n-1].end:
+	case n == maxArrivals || n > 0 && due.Sub(c.arrivals[n-1].due) < c.Timeout()/128:
+		c.arrivals[n-1].end = a.end
 	default:
-		due = max(c.held.began.Add(timeout), now.Add(timeout/10))
-		if c.failedAt < c.held.began {
-			due = max(due, c.slowDoneAt.Add(c.worker.AnswerTime()))
-		}
-		return due, c.held.worked
+		c.arrivals = append(c.arrivals, a)
 	}
 }
 
-func (c *client) due() host.Instant {
-	due, _ := c.nextTimeout()
-	return due
+// noteBacklog ends each round that leaves the client stalled.
+func (c *client) noteBacklog() {
+	c.countOwnWait()
+	c.noteArrival(c.worker.Now.Add(c.Timeout()))
+	switch {
+	case c.out.Blocked, c.busy && c.pop == nil && c.changeDue == 0: // it is not reading, or a thread works for it
+		c.ownUntil = host.Never
+	case c.pop != nil && c.worker.Now < c.pop.until:
+		c.ownUntil = c.pop.until
+	default:
+		c.ownUntil = 0
+	}
+	if w := c.worker; c.ownUntil != 0 && w.Now.Sub(c.judgedTo) >= w.Period() { // what came before may have been an outage
+		c.judgedTo = w.Now
+	}
 }
 
-// HeadDue is when the client's oldest request times out. While its partition goes on answering, the time that the
-// commands before it took does not count against it.
+// forgetArrivals is called when all the input that has come has started.
+func (c *client) forgetArrivals() { c.arrivals, c.ownUntil = c.arrivals[:0], 0 }
+
+// countOwnWait brings the due times up to date.
+func (c *client) countOwnWait() {
+	if c.ownUntil != 0 {
+		c.countServed(c.judgedTo, min(c.ownUntil, c.worker.Now))
+	}
+}
+
+// countWork is given a request that a node has answered or is working on, and the earliest time that may count.
+func (c *client) countWork(r *queue.Request, since host.Instant) {
+	if now := c.worker.Now; c.judgedTo < now {
+		c.countOwnWait()
+		c.countServed(r.ServedSince(max(since, c.judgedTo), &c.worker.Thread), now)
+		c.judgedTo = now
+	}
+}
+
+// countChange is called when a change of subscriptions is answered.
+func (c *client) countChange() {
+	if now := c.worker.Now; now < c.changeDue && now.Sub(c.judgedTo) < c.Timeout()/2 {
+		c.countServed(c.judgedTo, now)
+	}
+	c.judgedTo, c.changeDue = c.worker.Now, 0
+}
+
+// countFailure keeps the time that led to one from ever counting as served.
+func (c *client) countFailure() {
+	c.countOwnWait()
+	c.judgedTo = c.worker.Now
+}
+
+func (c *client) countServed(from, to host.Instant) {
+	if from >= to {
+		return
+	}
+	c.served, c.judgedTo = c.served+to.Sub(from), to
+	for i := range c.arrivals {
+		a := &c.arrivals[i]
+		a.due = a.due.Add(max(to.Sub(max(from, a.at)), 0))
+	}
+}
+
+// due is when the next command is.
+func (c *client) due() host.Instant {
+	for _, a := range c.arrivals {
+		if c.Socket.Offset() < a.end {
+			return a.due
+		}
+	}
+	return c.worker.Now.Add(c.Timeout())
+}
+
+// withGrace is when a request times out, if it starts now for a command that is due at some time. One that starts late
+// gets long enough for a healthy partition to answer, but only up to a tenth of the timeout past that time.
+func (c *client) withGrace(due host.Instant) host.Instant {
+	return max(due, min(c.worker.Now, due).Add(c.Timeout()/10))
+}
+
+// setDue is given a request as it starts.
+func (c *client) setDue(r *queue.Request) {
+	if r.Due, r.Served, r.Began = c.due(), c.served, c.worker.Now; c.held.ended >= r.Began {
+		r.Began = c.held.began
+	}
+	if r.Crossing == nil || !c.account.AnySilent(&r.Crossing.Span) {
+		r.Due = c.withGrace(r.Due)
+	}
+}
+
+// overdue reports whether a command is to be refused, since its time has passed before it could start. A read cannot
+// end in doubt, so it may still start just after a wait that has timed out.
+func (c *client) overdue(st *step) bool {
+	due := c.due()
+	if c.worker.Now < due || c.account.Queues == nil || c.multi.Queues(st.spec) || pubsub.ChangesSubscriptions(st.spec) {
+		return false
+	}
+	return c.changesAnything(st) || c.worker.Now >= due.Add(c.Timeout()/32)
+}
+
+// HeadDue is when the client's oldest request times out.
 func (c *client) HeadDue() host.Instant { return c.DueOf(c.head) }
 
-// DueOf is that for any request. For a later one it may yet grow.
-func (c *client) DueOf(r *queue.Request) host.Instant { return c.putOff(r.Due, r.Worked, r.Queue) }
-
-// dueIn is that for the next command, which has yet to start in a queue.
-func (c *client) dueIn(q *queue.Queue) host.Instant {
-	due, worked := c.nextTimeout()
-	return c.putOff(due, worked, q)
-}
-
-func (c *client) putOff(due host.Instant, worked time.Duration, q *queue.Queue) host.Instant {
+// DueOf is that for any request. For a later one it may yet grow. A partition that has given no answer for a timeout is
+// not awaited for longer, however well the others serve.
+func (c *client) DueOf(r *queue.Request) host.Instant {
 	since := c.turnAt
-	if q != nil && !q.IsLane() { // a crossing starts only once those before it are answered
+	if q := r.Queue; q != nil && !q.IsLane() { // a crossing starts only once those before it are answered
 		since = min(since, q.AnsweredAt)
 	}
-	return max(due, min(due.Add(c.worked-worked), since.Add(c.Timeout())))
+	return max(r.Due, min(r.Due.Add(c.served-r.Served), since.Add(c.Timeout())))
 }
 
 // oldestWait returns how much of its timeout the oldest unanswered command has used, if there is one.
@@ -90,7 +183,7 @@ func (c *client) oldestWait() (waited time.Duration, waits bool) {
 	case c.head != nil:
 		return c.Timeout() - c.HeadDue().Sub(c.worker.Now), true
 	case c.held.ended == host.Never:
-		return c.worker.Now.Sub(c.held.began), true
+		return c.Timeout() - c.due().Sub(c.worker.Now), true
 	}
 	return 0, false
 }
@@ -98,22 +191,15 @@ func (c *client) oldestWait() (waited time.Duration, waits bool) {
 // resumeWait counts the time for which the client's input has waited at another gateway.
 func (c *client) resumeWait(waited time.Duration) {
 	if waited > 0 {
-		c.held = held{c.worker.Now.Add(-min(waited, c.Timeout())), host.Never, c.worked}
+		c.held = held{c.worker.Now.Add(-min(waited, c.Timeout())), host.Never}
 		c.backlogSince = c.held.began.Add(c.worker.Config.Timeout / 20) // which leaves time for a first map
+		c.arrivals = nil
+		c.noteArrival(c.backlogSince.Add(c.Timeout()))
 	}
 }
 
-// noteWork is given the time that each command took. One so long that it may have met an outage is not counted.
-func (c *client) noteWork(r *queue.Request, took time.Duration) {
-	if own := min(took, c.worker.Now.Sub(c.answeredAt)); own < c.worker.Config.Timeout/2 {
-		c.worked += own
-	} else if r.Crossing != nil {
-		c.slowDoneAt = c.worker.Now
-	}
-}
-
-// waitedOutAnOutage reports that the next command's partition is known to be out, or that the command has had its time
-// in a long pipeline, which would otherwise take one timeout after another. Nearly all of it will do, since a pipeline's commands may arrive a moment apart.
+// waitedOutAnOutage reports that the next command's partition is known to be out, or has let a request time out in a
+// pipeline that is a timeout old. Nearly all of it will do, since a pipeline's commands may arrive a moment apart.
 func (c *client) waitedOutAnOutage(q *queue.Queue) bool {
 	return q.Late && (q.StaysOut() || c.worker.Now.Sub(c.backlogSince) >= c.Timeout()*19/20)
 }
@@ -143,7 +229,10 @@ func (w *Worker) endUserTimeouts() {
 		for r := c.head; r != nil; r = r.Next {
 			r.Due = min(r.Due, latest)
 		}
-		c.waiting.Due, c.waiting.Until = min(c.waiting.Due, latest), min(c.waiting.Until, latest)
+		for i := range c.arrivals {
+			c.arrivals[i].due = min(c.arrivals[i].due, latest)
+		}
+		c.waiting.Until = min(c.waiting.Until, latest)
 		c.task.Post()
 	}
 	for _, a := range w.accounts {

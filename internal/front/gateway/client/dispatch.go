@@ -118,7 +118,7 @@ func (c *client) judge(st *step) verdict {
 			return overloads
 		}
 		return waits
-	case c.tracker != nil && c.awaitsWatches(st):
+	case c.tracker != nil && c.worker.Now < c.due() && c.awaitsWatches(st):
 		c.leaveLine()
 		return waits
 	case c.worker.Config.Keeper != nil:
@@ -177,11 +177,11 @@ func (c *client) awaitsTurn(slot int, mayPublish bool) bool {
 
 // waitsInTime looks again soon, unless the client has waited long enough.
 func (c *client) waitsInTime() bool {
-	waited := c.worker.Now.Sub(c.backlogSince)
-	if waited >= c.Timeout() || c.account.Nodes.ShutOut() {
+	due := c.due()
+	if c.worker.Now >= due || c.account.Nodes.ShutOut() {
 		return false
 	}
-	c.task.RunBy(min(c.nextLook(waited), c.backlogSince.Add(c.Timeout())))
+	c.task.RunBy(min(c.nextLook(c.worker.Now.Sub(c.backlogSince)), due))
 	return true
 }
 
@@ -336,6 +336,7 @@ func (c *client) unreachable() string {
 }
 
 func (c *client) refuse(text string) {
+	c.countFailure()
 	c.count(text)
 	c.out.Error(text)
 }

@@ -45,7 +45,7 @@ func (g *guess) has(r *queue.Request) bool { return g.open && r.Guess == g.id &&
 func (c *client) joinsGuess(st *step) bool {
 	w, g := c.worker, &c.guess
 	inOneSlot := st.badKeys == "" && (st.spec.OneKey() || c.state.Database() == 0)
-	if !inOneSlot || st.spec.Blocks() || c.bundle != nil || c.timedOutAt == c.poll.Began || c.mayNumberRead(st.slot) {
+	if !inOneSlot || st.spec.Blocks() || c.bundle != nil || c.mayNumberRead(st.slot) {
 		return false
 	}
 	newest := w.Hall.unconfirmed.Newest()
@@ -217,9 +217,9 @@ func (c *client) stopFollowing() {
 	}
 }
 
-// sendAgain leaves a lost read as long as any command that has waited gets.
+// sendAgain treats a lost read as one that starts now.
 func (c *client) sendAgain(r *queue.Request, _ []byte) {
-	r.Due = max(r.Due, c.worker.Now.Add(c.Timeout()/10))
+	r.Due = c.withGrace(c.DueOf(r))
 	q := r.LastQueue()
 	q.Load(r, r.Weight)
 	q.Add(r)

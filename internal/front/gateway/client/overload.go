@@ -4,7 +4,6 @@ import (
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/gateway/admit"
 	"example.com/baton/internal/front/gateway/queue"
-	"example.com/baton/internal/platform/host"
 )
 
 func (c *client) fallsBehind(next *step) bool {
@@ -24,20 +23,20 @@ func (c *client) refusesBehindRead(st *step) bool {
 	return true
 }
 
-// hasWaitedLong reports that the next command has been held for so long that it may be too late to start. That
-// includes the time for which the command before it was.
-func (c *client) hasWaitedLong() bool { return c.held.ended >= c.worker.Now && c.isLate(c.due()) }
-
-// isLate is that for a command whose timeout is known.
-func (c *client) isLate(due host.Instant) bool {
-	return due.Sub(c.worker.Now) < c.account.Nodes.Timeout-c.worker.AnswerTime()
+// hasWaitedLong reports that the next command has waited for so long that it may be too late to start.
+func (c *client) hasWaitedLong() bool {
+	return len(c.arrivals) > 0 && c.due().Sub(c.worker.Now) < c.account.Nodes.Timeout-c.worker.AnswerTime()
 }
 
 // startsTooLate reports whether a write might well be unanswered at its timeout. A transaction that only reads is
 // never in doubt, so it gets all its time.
 func (c *client) startsTooLate(q *queue.Queue, win *admit.Window, st *step) bool {
-	changes := c.mayWrite(st) || c.multi.Open() && c.multi.request.MayPublish
-	return changes && c.dueIn(q).Sub(c.worker.Now) < q.TimeNeeded(win)
+	return c.changesAnything(st) && c.due().Sub(c.worker.Now) < q.TimeNeeded(win)
+}
+
+// changesAnything reports whether a command may write or publish.
+func (c *client) changesAnything(st *step) bool {
+	return c.mayWrite(st) || st.spec.Publishes() || c.multi.Open() && c.multi.request.MayPublish
 }
 
 // soundsBacklog reports whether to read ahead, so that fallsBehind will know how much the client has sent.

@@ -130,8 +130,7 @@ func (c *client) tryPlain(p *plainStep) (started bool) {
 	}
 	kind := admit.KindOf(st.slot, spec.Write)
 	weight := t.Weigh(kind, len(st.text))
-	due, worked := c.nextTimeout()
-	if c.isLate(due) || !c.hasTurn() && c.needsTurn(st, weight) || !c.passesAtOnce(q.WindowFor(weight)) {
+	if c.hasWaitedLong() || !c.hasTurn() && c.needsTurn(st, weight) || !c.passesAtOnce(q.WindowFor(weight)) {
 		return false
 	}
 	c.spend(st, weight)
@@ -139,7 +138,8 @@ func (c *client) tryPlain(p *plainStep) (started bool) {
 	w.tally.CalledShort(spec)
 	r := w.pool.NewRequest(queue.VerbOf(spec.Write))
 	st.addTo(r)
-	r.Plain, r.Spec, r.Kind, r.OneValue, r.Due, r.Worked = true, spec, kind, spec.GivesOneValue(), due, worked
+	r.Plain, r.Spec, r.Kind, r.OneValue = true, spec, kind, spec.GivesOneValue()
+	c.setDue(r)
 	r.MayPop = r.MayPop && spec.Write
 	c.send(r, q)
 	c.endWait()

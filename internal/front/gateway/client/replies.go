@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"strings"
-	"time"
 
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/gateway/admit"
@@ -32,14 +31,13 @@ type replies struct {
 	gathers        int             // and the commands among them that have parts
 	readsOn        partitionFilter // has the partitions of those reads
 	heldBytes      int
-	replyBytes     int           // about the largest of the last few
-	answeredAt     host.Instant  // when one was last done
-	turnAt         host.Instant  // when the head became that
-	outputDue      host.Instant  // when the oldest reply in the output would be late
-	timedOutAt     host.Instant  // when one was last given up on
-	failedAt       host.Instant  // when one last got an error of the gateway's own
-	slowDoneAt     host.Instant  // when a crossing was last done that took half the timeout or more
-	worked         time.Duration // how long its commands have taken to run, in all (deadline.go)
+	replyBytes     int          // about the largest of the last few
+	answeredAt     host.Instant // when one was last done
+	turnAt         host.Instant // when the head became that
+	outputDue      host.Instant // when the oldest reply in the output would be late
+	timedOutAt     host.Instant // when one was last given up on
+	failedAt       host.Instant // when one last got an error of the gateway's own
+	clock
 	// blocker is a request that must be done before the next command starts.
 	blocker *queue.Request
 	// watching counts the WATCHes that are not done. Only another starts behind them.
@@ -77,7 +75,7 @@ func (c *client) Await(r *queue.Request) {
 	r.Spec, r.Step = c.starting, c.trailing.step
 	r.MayPop = r.Writes() && (r.MayPop || r.Pop != nil)
 	c.keepBrief(r)
-	r.Due, r.Worked = c.nextTimeout()
+	c.setDue(r)
 	if r.Verb == once.Watch {
 		c.watching++
 	}
@@ -202,8 +200,8 @@ func (c *client) Answer(r *queue.Request, reply []byte) {
 // give is the part of Answer that a plain request needs too.
 func (c *client) give(r *queue.Request, reply []byte) {
 	w := c.worker
-	took := w.Now.Sub(r.Due) + c.Timeout()
-	c.noteWork(r, took)
+	took := w.Now.Sub(r.Began)
+	c.countWork(r, r.Due.Add(-c.Timeout()))
 	if c.book(r, took); r.Writes() {
 		w.Counts.Writes.Add(took)
 	} else {
@@ -281,7 +279,7 @@ func (c *client) release() {
 
 // Fail answers a request with one of the gateway's own errors.
 func (c *client) Fail(r *queue.Request, text string) {
-	if r.Crossing != nil && !c.gone {
+	if c.countFailure(); r.Crossing != nil && !c.gone {
 		r.Crossing.NoteFailure()
 	}
 	if r.Bundle != nil {
@@ -313,11 +311,12 @@ func (c *client) count(text string) {
 // abandon gives up on the oldest requests, for as long as they are due by a time.
 func (c *client) abandon(dueBy host.Instant) {
 	c.sendBundle()
-	worked := c.worked
+	c.countOwnWait()
 	for c.head != nil && c.head.Due <= dueBy && c.giveUpAt() <= dueBy {
 		if wasParked := c.hurryGuess(); wasParked {
 			continue
 		}
+		c.countFailure()
 		if r := c.head; r.Gather != nil {
 			r.Gather.Abandon()
 		} else if r.Sending != nil {
@@ -325,7 +324,6 @@ func (c *client) abandon(dueBy host.Instant) {
 		} else {
 			c.Withdraw(r)
 		}
-		c.worked = worked // in an outage, the commands behind it must not wait one timeout after another
 	}
 }
 

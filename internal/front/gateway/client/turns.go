@@ -21,12 +21,12 @@ const (
 
 // admit gives the verdict on the client's next command. If that is to wait, the client is in line.
 func (c *client) admit(st *step) verdict {
-	w, t := c.worker, &c.worker.turns
-	q, win, weight := c.destination(st)
-	inTurn := c.hasTurn()
-	if q != nil && w.Now >= c.startsBy(q, win) {
+	t := &c.worker.turns
+	if c.overdue(st) {
 		return expires
 	}
+	q, win, weight := c.destination(st)
+	inTurn := c.hasTurn()
 	if !inTurn && c.needsTurn(st, weight) {
 		if c.fallsBehind(st) && t.Client == &c.waiting {
 			t.Spent = true
@@ -87,11 +87,11 @@ func (c *client) pass(q *queue.Queue, win *admit.Window, st *step, weight int, i
 }
 
 // startsBy is when the next command has waited too long for a window.
-func (c *client) startsBy(q *queue.Queue, win *admit.Window) host.Instant {
+func (c *client) startsBy(win *admit.Window) host.Instant {
 	if win.OfCrossings() {
-		return c.dueIn(q).Add(-c.worker.TakeBackTime())
+		return c.due().Add(-c.worker.TakeBackTime())
 	}
-	return c.dueIn(q)
+	return c.due()
 }
 
 // destination returns a command's weight, and the queue and window that it must pass, if any.
@@ -130,10 +130,10 @@ func (c *client) awaitWindow(q *queue.Queue, win *admit.Window, st *step, weight
 	w, timeout := c.worker, c.worker.Config.Timeout
 	w.turns.NoteLimited(&q.Link.Credit, win)
 	moving := w.Now.Sub(win.MovedAt) < w.turns.StuckAfter(win)
-	until, end := c.startsBy(q, win), expires
+	until, end := c.startsBy(win), expires
 	// Heavy mail goes from line to line, so a short one does not show that there is no overload.
 	if moving && w.turns.MayRefuse() && (w.turns.MakeACrowd(win.Waiting) || win.Stage != nil || win.Pressure == nil && w.Now.Sub(win.Since) >= timeout/2) {
-		until, end = c.dueIn(q).Add(-w.AnswerTime()), overloads
+		until, end = c.due().Add(-w.AnswerTime()), overloads
 	}
 	refuses := w.turns.Refuses()
 	switch {
@@ -156,7 +156,6 @@ func (c *client) awaitWindow(q *queue.Queue, win *admit.Window, st *step, weight
 		return waits
 	}
 	c.leaveLine()
-	c.fixDue()
 	c.queueUp(&win.Line, st, weight, until)
 	return waits
 }

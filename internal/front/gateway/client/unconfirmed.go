@@ -59,9 +59,6 @@ func (c *client) awaitsPoll() bool {
 	if c.pollHoldsUp() {
 		return true
 	}
-	if c.timedOutAt == c.poll.Began { // a poll must not begin a new hold
-		c.timedOutAt = c.worker.Now
-	}
 	c.poll = nil
 	return false
 }

@@ -179,7 +179,7 @@ func (s *Subscriber) Ask(what topics.Change) {
 		if len(s.inner.Topics) == 0 { // a connection may log in anew, and keep its subscriptions
 			s.inner.Nodes = &a.Nodes
 		}
-		s.inner.Start(what)
+		s.inner.Start(what, a.Now.Add(a.Nodes.Timeout))
 	})
 }
 

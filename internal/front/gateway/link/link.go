@@ -87,6 +87,7 @@ type Link struct {
 
 	QuietSince host.Instant // 0 while no answer is owed
 	Pinged     bool
+	BackAt     host.Instant  // when it last came up, or its node was heard after half a timeout of silence
 	grace      time.Duration // by which the answer to that ping may be late
 	Intake     intake
 	Answered   map[int]uint64 // the last tag of each partition, in test builds
@@ -320,6 +321,9 @@ func (l *Link) listen() error {
 		if l.QuietSince != 0 && l.Flying > 0 {
 			l.Nodes.board.Turns.NoteSilence(&l.Credit, l.QuietSince)
 		}
+		if l.Pinged && pingTime+l.Nodes.Now.Sub(l.QuietSince) >= l.Nodes.Config.Timeout/2 {
+			l.BackAt = l.Nodes.Now
+		}
 		l.QuietSince, l.Pinged = 0, false
 	}
 	for len(l.Socket.Input()) > 0 {
@@ -403,7 +407,7 @@ func (l *Link) comeUp() {
 	if l.trouble != nil {
 		a.Config.Log.Info("linked to a node", "node", l.Addr, "user", a.User)
 	}
-	l.Up, l.trouble, l.redial = true, nil, 0
+	l.Up, l.trouble, l.redial, l.BackAt = true, nil, 0, a.Now
 	a.Listener.Review()
 	a.LinksUp.Add(1)
 	a.board.Worker.NoteLink()

@@ -35,7 +35,7 @@ type Client interface {
 	NoteRead(partition int)
 	NoteReadNumbered()
 	NoteNumber(q *Queue, r *Request)
-	NoteRenewal()
+	NoteRenewal(*Request)
 	NoteGrowth(bytes int)
 
 	// WarmForAnswer prefetches what deliver needs.

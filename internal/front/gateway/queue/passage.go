@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/gateway/base"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
@@ -35,6 +36,30 @@ const (
 )
 
 func (q *Queue) noteSetback(cause string) { q.setback = setback{cause, q.Link.Addr, q.Account.Now} }
+
+// ServedSince is given the start of a client's wait, which a node's word on a request has now ended. It returns the start
+// of the part that was no wait for an outage, nor a long one for another client's command or loan.
+func (r *Request) ServedSince(from host.Instant, t *base.Thread) host.Instant {
+	q, wait := r.through, t.Now.Sub(from)
+	long := wait >= t.Config.Timeout/2
+	switch {
+	case wait < t.Period(), q == nil && !long: // or a rebalance's many short pauses would use up a bulk load's time
+		return from
+	case q == nil:
+		return t.Now
+	case q.Upset, long && q.setback.at > from:
+		from = max(from, cmp.Or(r.sentAt, t.Now))
+	}
+	if x := r.Crossing; x != nil {
+		for _, p := range x.Partitions {
+			from = max(from, x.Account.Queues[p].lastOutage())
+		}
+	}
+	return max(from, q.lastOutage())
+}
+
+// lastOutage is when one last ended, of the partition or of its link.
+func (q *Queue) lastOutage() host.Instant { return max(q.backAt, q.Link.BackAt) }
 
 // Why blames the longest part of a request's time.
 func (p *Passage) Why(took time.Duration, now host.Instant) command.Why {

@@ -93,13 +93,14 @@ type Queue struct {
 
 	twins     twins
 	setback   setback
+	backAt    host.Instant // when it was first answered after its last fault
 	task      *loop.Task
 	mailing   admit.Window
 	lanes     lanes // for the crossings that have their home here
 	Letters   letters
 	Waiters   map[uint64]Pop      // that have a place on the node, by tag
 	inquiries map[uint64]*inquiry // likewise
-	_         [96]byte            // which makes an odd number of whole cache lines, so that queues use all the cache's sets
+	_         [88]byte            // which makes an odd number of whole cache lines, so that queues use all the cache's sets
 }
 
 // Add puts a request at the end, and sends it if it can.
@@ -386,6 +387,9 @@ func (q *Queue) finish(r *Request, a *once.Answer) {
 	reply := a.Bytes
 	if q.saves.asked {
 		q.noteSave(r)
+	}
+	if q.Upset && q.backAt < q.setback.at {
+		q.backAt = q.Account.Now
 	}
 	if q.Upset && r.Due != 0 {
 		q.Account.Turns.Excuse(q.Account.Now.Sub(r.Due)+q.Account.Nodes.Timeout, r.queuedAt)

@@ -26,7 +26,7 @@ const (
 type Request struct {
 	core
 	extras
-	_ [24]byte // which gives it whole lines of the cache
+	_ [16]byte // which gives it whole lines of the cache
 }
 
 // core is all that a plain request uses.
@@ -61,9 +61,10 @@ type core struct {
 	MayPublish bool
 	// Marked says that invalidations wait behind its reply (client/tracking.go).
 	Marked bool
-	Guess  uint8 // the id of the one on which it has started, or 0 (client/guess.go)
+	Guess  uint8        // the id of the one on which it has started, or 0 (client/guess.go)
+	Began  host.Instant // when it first could not start, or else started
 	Due    host.Instant
-	Worked time.Duration // its client's, when it began
+	Served time.Duration // for how long its client had been, when it began (client/deadline.go)
 
 	Passage
 

@@ -77,7 +77,7 @@ func (q *Queue) renewTimeout() {
 		}
 	}
 	if c := q.Head.Client; c != nil {
-		c.NoteRenewal()
+		c.NoteRenewal(q.Head)
 	}
 }
 
@@ -112,6 +112,8 @@ func (q *Queue) RenewTimeouts() {
 		if r.Slow {
 			left /= 2 // it stays overdue, or others could pass it for ever (endRecall)
 		}
-		r.Due = max(r.Due, q.Account.Now.Add(left))
+		if r.Due = max(r.Due, q.Account.Now.Add(left)); r.Client != nil {
+			r.Client.NoteRenewal(r)
+		}
 	}
 }

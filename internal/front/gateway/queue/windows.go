@@ -84,7 +84,12 @@ func (q *Queue) TimeNeeded(win *admit.Window) time.Duration {
 	if r := q.Head; r != nil && r.sentAt != 0 && !q.Upset {
 		oldest = q.Account.Now.Sub(r.sentAt)
 	}
-	return q.Account.Turns.TimeNeeded(&q.Link.Credit, win, oldest)
+	a := q.Account
+	needed := a.Turns.TimeNeeded(&q.Link.Credit, win, oldest)
+	if q.setback.cause == causeSlowCommand && a.Now.Sub(q.setback.at) < a.Config.Timeout { // the next may keep it before it is handed back
+		return max(needed, a.AnswerTime())
+	}
+	return needed
 }
 
 // refuseAfterOpening is given the answered request for an id. In an overload, the writes that have waited for it may have

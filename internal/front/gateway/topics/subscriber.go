@@ -3,6 +3,7 @@ package topics
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -134,11 +135,11 @@ type change struct {
 	mayRenew bool
 }
 
-// Start begins a change. There must be a map, and no other change of this subscriber's.
-func (s *Subscriber) Start(what Change) {
+// Start begins a change, which fails at a time. There must be a map, and no other change of this subscriber's.
+func (s *Subscriber) Start(what Change, due host.Instant) {
 	l := listening(s.Nodes)
 	l.serial++
-	c := &change{Change: what, subscriber: s, serial: l.serial, due: s.Nodes.Now.Add(s.Nodes.Timeout)}
+	c := &change{Change: what, subscriber: s, serial: l.serial, due: due}
 	c.mayRenew = !c.Ends && (len(s.Topics) == 0 || s.Nodes.Now < s.since.Add(startTime))
 	switch s.Limits, s.Proto = c.limits, c.proto; {
 	case !c.Ends && len(c.topics) > maxNames:
@@ -175,7 +176,8 @@ func (s *Subscriber) Start(what Change) {
 	if c.mayRenew && s.Nodes.InNode { // whose timeout is longer than a gateway's
 		c.due, l.renewals = s.Nodes.Now.Add(base.DefaultTimeout), append(l.renewals, c)
 	} else {
-		l.changes = append(l.changes, c)
+		after := sort.Search(len(l.changes), func(i int) bool { return l.changes[i].due > due })
+		l.changes = slices.Insert(l.changes, after, c)
 	}
 	l.task.Post()
 }
