@@ -19,7 +19,7 @@ var folders = strings.Fields("format platform storage cluster replica control fr
 var layers = []string{
 	"platform/pulse",
 	"format platform/host platform/huge platform/invariant platform/poison replica/admit storage/eviction",
-	"cluster/admin cluster/timing front/resp front/script/codegen front/sketch platform/prefetch platform/rank platform/stats storage/record storage/store/arena",
+	"cluster/admin cluster/timing front/resp front/script/codegen front/sketch platform/prefetch platform/rank platform/sealing platform/stats storage/record storage/store/arena",
 	"control/detect cluster/partmap front/auth front/once front/script front/trail platform/allowance platform/diskguard platform/loop platform/scheduler storage/blockfile storage/store",
 	"front/audit storage/clockfile storage/frame storage/spare storage/timeline",
 	"front/rdb",

@@ -10,7 +10,7 @@ import (
 // claim makes a connection this gateway's, unless another has claimed it first (store.go). It then sets m's trail, if
 // there is room for one.
 func (k *Keeper) claim(name Role, socket system.Descriptor, m *moving.Moved) (granted bool) {
-	request, sent, t := &message{Claim: &claim{Name: name}}, none, k.newTrail(socket)
+	request, sent, t := &message{Claim: &claim{Name: name}}, none, k.newTrail(socket, m.Stream)
 	if t != nil {
 		t.Inherit(remainsOf(m))
 		request.Port, sent = &port{Role: k.nameOf(t)}, socket
@@ -77,7 +77,7 @@ func (k *Keeper) refuseClaims() {
 
 // adopt gives g a connection, and closes its descriptor.
 func adopt(g *gateway.Gateway, m *moving.Moved, socket system.Descriptor) (adopted bool) {
-	conn, err := socket.Conn() // which fails if the client has gone meanwhile
+	conn, err := socket.Conn(m.Stream) // which fails if the client has gone meanwhile
 	if socket.Close(); err == nil {
 		g.Adopt(conn, m)
 	} else if m.Trail != nil {

@@ -33,7 +33,7 @@ func TestOnlyOneClaimOfAConnectionSucceeds(t *testing.T) {
 	defer socket.Close()
 	giver, taker := keeperAt(t, stores), keeperAt(t, stores)
 	keep := func() Role {
-		kept := giver.newTrail(socket)
+		kept := giver.newTrail(socket, nil)
 		must(0, giver.wire.send(&message{Port: &port{Role: giver.nameOf(kept)}}, socket))
 		giver.flush()
 		kept.Free() // so that the next has the same slot

@@ -17,11 +17,13 @@ import (
 	"example.com/baton/internal/front/gateway/moving"
 	"example.com/baton/internal/front/trail"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/sealing"
 	"example.com/baton/internal/platform/system"
 )
 
-// All of a gateway's names are in a folder of its own. A connection's is its trail's slot, and a serial.
-const trailsName, connectionName = "trails", "%d.%d"
+// All of a gateway's names are in a folder of its own. A connection's is its trail's slot, and a serial. With TLS it
+// also says where the state of that is, in a form that v0.5.0 does not take.
+const trailsName, connectionName, sealedName = "trails", "%d.%d", "tls.%d.%d.%d"
 
 // Keeper is a gateway's end of its Store. It implements moving.Keeper.
 type Keeper struct {
@@ -45,8 +47,15 @@ type Keeper struct {
 
 	mu      sync.Mutex // never held in a send, since the supervisor may be waiting for listen
 	serial  uint64
-	names   map[*trail.Trail]Role
+	kept    map[*trail.Trail]kept
 	answers map[uint64]chan bool // to claims, by serial; nil once the supervisor has gone
+}
+
+// kept is what a connection has beside its trail.
+type kept struct {
+	name   Role
+	stream *sealing.Stream // nil without TLS
+	memory []byte          // of that
 }
 
 // Leavings is the stores of gateways that have ended, by their folders. Those sort by age.
@@ -62,7 +71,7 @@ func (l Leavings) hold(p *port, socket system.Descriptor) {
 func NewKeeper(conn *net.UnixConn, ports *Ports) (*Keeper, error) {
 	k := &Keeper{
 		Left: Leavings{}, Offers: make(chan Leavings), Stopping: make(chan struct{}), wire: wire{UnixConn: conn},
-		folder: fmt.Sprintf("%d.%d/", time.Now().UnixNano(), os.Getpid()), names: map[*trail.Trail]Role{}, answers: map[uint64]chan bool{},
+		folder: fmt.Sprintf("%d.%d/", time.Now().UnixNano(), os.Getpid()), kept: map[*trail.Trail]kept{}, answers: map[uint64]chan bool{},
 	}
 	for {
 		m, socket, err := k.wire.receive()
@@ -214,11 +223,12 @@ func (k *Keeper) release(name Role) {
 
 // Keep implements moving.Keeper.
 func (k *Keeper) Keep(s host.Socket) *trail.Trail {
-	if !system.Detachable(s) {
+	stream := system.StreamOf(s)
+	if stream == nil && !system.Detachable(s) {
 		return nil
 	}
 	socket := system.DescriptorOf(s)
-	t := k.newTrail(socket)
+	t := k.newTrail(socket, stream)
 	if t == nil {
 		return nil
 	}
@@ -231,33 +241,55 @@ func (k *Keeper) Keep(s host.Socket) *trail.Trail {
 }
 
 // newTrail returns nil if there is no room, or if the connection has ended.
-func (k *Keeper) newTrail(socket system.Descriptor) *trail.Trail {
+func (k *Keeper) newTrail(socket system.Descriptor, stream *sealing.Stream) *trail.Trail {
 	read, written, _, err := socket.Progress()
 	if err != nil {
 		return nil
 	}
-	t := k.NewTrail(nil, read, written)
-	if t != nil {
-		k.mu.Lock()
-		defer k.mu.Unlock()
-		k.serial++
-		k.names[t] = Role(k.folder + fmt.Sprintf(connectionName, t.Slot, k.serial))
+	own, offset := kept{stream: stream}, uint64(0)
+	if stream != nil {
+		if offset, own.memory, err = k.Borrow(sealing.MemoryBytes); err != nil {
+			return nil
+		}
+		stream.MoveTo(own.memory, read, written)
+		read, written = stream.Counts()
 	}
+	t := k.NewTrail(nil, read, written)
+	if t == nil {
+		k.forget(own)
+		return nil
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.serial++
+	if own.name = Role(k.folder + fmt.Sprintf(connectionName, t.Slot, k.serial)); stream != nil {
+		own.name = Role(k.folder + fmt.Sprintf(sealedName, t.Slot, k.serial, offset))
+	}
+	k.kept[t] = own
 	return t
+}
+
+func (k *Keeper) forget(own kept) {
+	if own.stream != nil {
+		own.stream.Leave()
+		k.Return(own.memory)
+	}
 }
 
 func (k *Keeper) nameOf(t *trail.Trail) Role {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.names[t]
+	return k.kept[t].name
 }
 
 // Drop implements moving.Keeper.
 func (k *Keeper) Drop(t *trail.Trail) {
 	t.Break()
-	k.release(k.nameOf(t))
 	k.mu.Lock()
-	delete(k.names, t)
+	own := k.kept[t]
+	delete(k.kept, t)
 	k.mu.Unlock()
+	k.release(own.name)
+	k.forget(own)
 	t.Free()
 }

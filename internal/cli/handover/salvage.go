@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"example.com/baton/internal/front/gateway/moving"
 	"example.com/baton/internal/front/script"
 	"example.com/baton/internal/front/trail"
+	"example.com/baton/internal/platform/sealing"
 	"example.com/baton/internal/platform/system"
 )
 
@@ -105,20 +107,15 @@ func (k *Keeper) read(folder string, store *Ports) (orphans []orphan, scripts []
 	if !store.Has(memory) { // another gateway has seen to them all
 		return nil, nil, nil
 	}
-	trails, err := trail.Open(sharedFile(store.held[memory].socket))
+	file := sharedFile(store.held[memory].socket)
+	trails, err := trail.Open(file)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer trails.Unmap()
 	for name, held := range store.held {
-		var slot, serial int
-		_, notSlot := fmt.Sscanf(string(name), folder+connectionName, &slot, &serial)
-		read, written, _, gone := held.socket.Progress()
-		if notSlot != nil || gone != nil {
-			continue
-		}
-		m := &moving.Moved{Remains: trails.Remains(slot, read, written)}
-		if m.Remains == nil {
+		m := movedFrom(trails, file, strings.TrimPrefix(string(name), folder), held.socket)
+		if m == nil {
 			continue
 		}
 		if err := decoder.Unmarshal(m.Remains.State, m); err != nil {
@@ -129,6 +126,34 @@ func (k *Keeper) read(folder string, store *Ports) (orphans []orphan, scripts []
 		delete(store.held, name)
 	}
 	return orphans, trails.LeftScripts(), nil
+}
+
+// movedFrom returns what is left of a connection, but for its state, or nil if it cannot be kept.
+func movedFrom(trails *trail.Memory, file sharedFile, name string, socket system.Descriptor) *moving.Moved {
+	var slot, serial int
+	var offset uint64
+	m := new(moving.Moved)
+	read, written, _, err := socket.Progress()
+	if err != nil {
+		return nil
+	}
+	if _, err = fmt.Sscanf(name, sealedName, &slot, &serial, &offset); err == nil {
+		shared, err := file.Map(offset, sealing.MemoryBytes)
+		if err != nil {
+			return nil
+		}
+		defer file.Unmap(shared)
+		if m.Stream, err = sealing.Resume(shared, read, written); err != nil {
+			return nil
+		}
+		read, written = m.Stream.Counts()
+	} else if _, err = fmt.Sscanf(name, connectionName, &slot, &serial); err != nil {
+		return nil
+	}
+	if m.Remains = trails.Remains(slot, read, written); m.Remains == nil {
+		return nil
+	}
+	return m
 }
 
 // join gives g the orphans whose writes are settled, and closes the rest.

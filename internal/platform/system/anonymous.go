@@ -32,7 +32,7 @@ var anonymousTLS = sync.OnceValues(func() (*tls.Config, error) {
 })
 
 // Exposed implements host.Conn.
-func (c *conn) Exposed() bool { return c.transport == nil && !c.overLoopback() }
+func (c *conn) Exposed() bool { return c.transport == nil && c.sealed == nil && !c.overLoopback() }
 
 // Encrypt implements host.Conn. The binding is that of RFC 9266.
 func (c *conn) Encrypt(end host.End) (binding []byte, err error) {

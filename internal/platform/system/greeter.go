@@ -1,6 +1,7 @@
 package system
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -47,11 +48,16 @@ func newGreeter(port *net.TCPListener, config *tls.Config, timeout time.Duration
 	g.turns.free = max(1, min(runtime.NumCPU(), runtime.GOMAXPROCS(0))/2) // the rest serve those who are in
 	g.calm = time.AfterFunc(math.MaxInt64, func() { g.setBacklog(usualBacklog) })
 	g.calm.Stop()
-	g.config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if err := g.awaitTurn(hello.Conn.(*transport)); err != nil || config.GetConfigForClient == nil {
-			return nil, err
+	g.config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (own *tls.Config, err error) {
+		t := hello.Conn.(*transport)
+		if err = g.awaitTurn(t); err == nil && config.GetConfigForClient != nil {
+			own, err = config.GetConfigForClient(hello)
 		}
-		return config.GetConfigForClient(hello)
+		if t.tap != nil {
+			own = cmp.Or(own, config).Clone()
+			own.KeyLogWriter = t.tap.KeyLog()
+		}
+		return own, err
 	}
 	return g
 }

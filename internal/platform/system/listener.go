@@ -46,6 +46,8 @@ type Port struct {
 	TLS *tls.Config // nil for none
 	// Plaintext lets clients do without the port's TLS.
 	Plaintext bool
+	// Lasting lets the state of TLS 1.3 outlive the process. Its connections must be attached before they are read.
+	Lasting bool
 }
 
 // Listen listens on addr.
@@ -115,7 +117,7 @@ func (l *Listener) run(p Port) {
 			continue
 		}
 		l.handshakes <- struct{}{}
-		c.entrant = l.entrants.newEntrant(c.tcp)
+		c.entrant, c.lasting = l.entrants.newEntrant(c.tcp), p.Lasting
 		c.entrant.setListed(p.Plaintext)
 		if l.entered.Add(1); l.arrivals != nil {
 			l.arrivals.taken.Add(-1)

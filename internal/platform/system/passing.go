@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/sealing"
 )
 
 // Descriptor is an open socket that no poller watches, such as one on its way to or from another process.
@@ -35,8 +36,13 @@ func Detachable(s host.Socket) bool {
 	return plain
 }
 
-// DescriptorOf returns that of a Detachable connection, which keeps it.
-func DescriptorOf(s host.Socket) Descriptor { return Descriptor(s.(*socket).fd) }
+// DescriptorOf returns that of a connection which is Detachable or has a StreamOf. The connection keeps it.
+func DescriptorOf(s host.Socket) Descriptor {
+	if sealed, is := s.(*sealedSocket); is {
+		s = sealed.socket
+	}
+	return Descriptor(s.(*socket).fd)
+}
 
 // Detach takes a Detachable connection from its poller, on that poller's thread. The socket then counts as closed.
 func Detach(from host.Socket) Descriptor {
@@ -49,14 +55,14 @@ func Detach(from host.Socket) Descriptor {
 	return Descriptor(fd)
 }
 
-// Conn returns the TCP connection, under a descriptor of its own.
-func (d Descriptor) Conn() (host.Conn, error) {
+// Conn returns the TCP connection, under a descriptor of its own. If it is given a stream, that takes effect once it is attached.
+func (d Descriptor) Conn(sealed *sealing.Stream) (host.Conn, error) {
 	tcp, err := open(d, net.FileConn)
 	if err != nil {
 		return nil, err
 	}
 	c := newConn(tcp)
-	if tcp.RemoteAddr() == nil {
+	if c.sealed = sealed; tcp.RemoteAddr() == nil {
 		c.Close()
 		return nil, syscall.ECONNRESET
 	}

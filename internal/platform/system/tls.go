@@ -8,12 +8,14 @@ import (
 	"syscall"
 	"time"
 
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/poison"
+	"example.com/baton/internal/platform/sealing"
 )
 
 const (
 	// sealBytes is how much plaintext is encrypted for one system call.
-	sealBytes = 64 << 10
+	sealBytes = host.SealedBytes
 	// maxBacklogBytes stops a peer that asks for key updates and never reads the answers.
 	maxBacklogBytes = 4 * sealBytes
 )
@@ -132,10 +134,12 @@ func (s *tlsSocket) Close() error {
 type transport struct {
 	net.Conn
 	socket  *socket
-	drained bool     // the kernel had no more during this tlsSocket.Read
-	backlog []byte   // not yet with the kernel
-	turn    *turns   // of which its handshake holds one, or nil
-	entrant *entrant // during a listener's handshake
+	drained bool         // the kernel had no more during this tlsSocket.Read
+	backlog []byte       // not yet with the kernel
+	turn    *turns       // of which its handshake holds one, or nil
+	entrant *entrant     // during a listener's handshake
+	tap     *sealing.Tap // until it is attached, if its port is Lasting
+	early   []byte       // what the tap had not passed on by then
 }
 
 func (t *transport) endTurn() {
@@ -146,13 +150,16 @@ func (t *transport) endTurn() {
 }
 
 func (t *transport) Read(p []byte) (int, error) {
-	if t.socket == nil {
-		if t.entrant != nil {
-			t.entrant.awaitByte()
-		}
-		return t.Conn.Read(p)
-	}
-	if t.drained {
+	switch {
+	case t.tap != nil:
+		return t.tap.Read(p)
+	case t.socket == nil:
+		return blockingInput{t}.Read(p)
+	case len(t.early) > 0:
+		n := copy(p, t.early)
+		t.early = t.early[n:]
+		return n, nil
+	case t.drained:
 		return 0, errWouldBlock
 	}
 	n, more, err := t.socket.Read(p)
@@ -163,7 +170,20 @@ func (t *transport) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// blockingInput is that of a transport before it is attached.
+type blockingInput struct{ *transport }
+
+func (t blockingInput) Read(p []byte) (int, error) {
+	if t.entrant != nil {
+		t.entrant.awaitByte()
+	}
+	return t.Conn.Read(p)
+}
+
 func (t *transport) Write(p []byte) (int, error) {
+	if t.tap != nil {
+		t.tap.NoteOutput(p)
+	}
 	if t.socket == nil {
 		t.endTurn()
 		t.entrant.setListed(true)

@@ -98,6 +98,9 @@ func (c *client) dropFromOutput() {
 	var kept []byte
 	from := 0
 	for _, l := range c.long {
+		if c.worker.Config.TLS && c.out.Blocked && l.start-c.sentBytes < host.SealedBytes { // it may have begun to leave
+			continue
+		}
 		start, text := int(l.start-c.sentBytes), c.dropFromTrail(l.command, l.wrote)
 		kept, from = append(host.AppendLong(kept, unsent[from:start]), text...), start+l.bytes
 		if start < was.writeBytes {

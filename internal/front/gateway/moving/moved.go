@@ -10,6 +10,7 @@ import (
 	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/front/trail"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/sealing"
 )
 
 // Moved is what goes with a connection. Its fields keep their names from one release to the next.
@@ -34,6 +35,8 @@ type Moved struct {
 
 	// Remains is set if it comes from a gateway that has crashed (client/trailing.go).
 	Remains *trail.Remains `json:"-"`
+	// Stream is its state of TLS, if it has Remains and that.
+	Stream *sealing.Stream `json:"-"`
 	// Trail is this process's, if it has one. It goes with the connection to a Successor, and comes with it to Adopt.
 	Trail *trail.Trail `json:"-"`
 }
