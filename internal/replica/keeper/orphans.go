@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/replica/partition"
@@ -74,6 +75,7 @@ func (k *Keeper) setAside(c *partition.Copy, into host.Disk, j *scheduler.Job) (
 		return err
 	}
 	defer func() { s.Finish(err == nil) }()
+	s.Orphan.NotForEarlier = k.Env.HistoryAge != 0 && k.Env.FormatLevel() < format.Level5
 	if s.Orphan.IsIn(into) {
 		return into.Sync() // which a killed process may have left undone
 	}

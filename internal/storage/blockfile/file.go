@@ -183,8 +183,13 @@ func (w *Writer) Discard() {
 	}
 }
 
+// NotForEarlier ends the name of a file that must not stay with a node that goes back. Earlier releases take it for a temporary.
+const NotForEarlier = ".kept" + tempSuffix
+
 // IsTemporary reports whether a name is that of a file which is being built.
-func IsTemporary(name string) bool { return strings.HasSuffix(name, tempSuffix) }
+func IsTemporary(name string) bool {
+	return strings.HasSuffix(name, tempSuffix) && !strings.HasSuffix(name, NotForEarlier)
+}
 
 // RemoveTemporaries removes the files that a crash left unfinished.
 func RemoveTemporaries(disk host.Disk) error {

@@ -46,6 +46,8 @@ type Orphan struct {
 	Unsure bool `cbor:"-"`
 	// Tail says that the file is one, as only its name does. Of its Base it has just TimeMs, which is its first record's.
 	Tail bool `cbor:"-"`
+	// NotForEarlier gives a tail a name by which v0.4.1 removes it. That release would keep it past a limit on age.
+	NotForEarlier bool `cbor:"-"`
 	// Last, LastMs and Branches describe the whole log.
 	Last     record.Point
 	LastMs   int64
@@ -57,6 +59,8 @@ type Orphan struct {
 func (o *Orphan) Name() string {
 	suffix := orphanSuffix
 	switch {
+	case o.Tail && o.NotForEarlier:
+		suffix = tailSuffix + blockfile.NotForEarlier
 	case o.Tail:
 		suffix = tailSuffix
 	case o.Unsure:
@@ -90,7 +94,11 @@ func ReadOrphan(disk host.Disk, name string, use func(*OrphanReader)) error {
 
 // IsTail reports whether a file has a tail's name. Those of one partition sort from the oldest to the newest.
 func IsTail(name string) bool {
-	return strings.HasPrefix(name, orphanPrefix) && strings.HasSuffix(name, tailSuffix)
+	return strings.HasPrefix(name, orphanPrefix) && endsAsTail(name)
+}
+
+func endsAsTail(name string) bool {
+	return strings.HasSuffix(strings.TrimSuffix(name, blockfile.NotForEarlier), tailSuffix)
 }
 
 // IsOrphan reports whether a file has an orphan's name.
@@ -148,7 +156,7 @@ type OrphanReader struct {
 
 // NewOrphanReader reads the description in a file of some name.
 func NewOrphanReader(from io.Reader, name string) (r *OrphanReader, err error) {
-	r = &OrphanReader{Orphan: Orphan{Unsure: strings.HasSuffix(name, unsureSuffix), Tail: strings.HasSuffix(name, tailSuffix)}}
+	r = &OrphanReader{Orphan: Orphan{Unsure: strings.HasSuffix(name, unsureSuffix), Tail: endsAsTail(name)}}
 	if r.blocks, err = blockfile.NewReader(from, orphanFormat); err != nil {
 		return nil, err
 	}
