@@ -50,6 +50,7 @@ type job struct {
 	loaded, expired, leftOut atomic.Int64 // keys
 	followed, copied         atomic.Int64 // writes, and the keys that were copied in their place
 	searched                 atomic.Int64 // keys, for untold changes
+	heard                    atomic.Int64 // bytes of replies, which show that a large copy is getting on
 	changing                 atomic.Bool  // the cluster may no longer be as it was
 }
 

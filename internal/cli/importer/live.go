@@ -132,7 +132,7 @@ func (w *watcher) run(ctx, stop context.Context) error {
 			}
 		}
 		w.loadedOnce = w.loadedOnce || !now.loading
-		if work := w.loaded.Load() + w.followed.Load() + w.copied.Load() + w.searched.Load(); work != done || stop.Err() == nil {
+		if work := w.loaded.Load() + w.followed.Load() + w.copied.Load() + w.searched.Load() + w.heard.Load(); work != done || stop.Err() == nil {
 			done, nearerAt = work, began
 		}
 		finished := !stopAt.IsZero() && !now.loading && !now.upTo.Before(stopAt)

@@ -78,6 +78,7 @@ func (s *shard) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer s.to.Close()
+	s.to.Heard = &s.heard
 	s.written, s.lacking, s.keyRanges = map[int]bool{}, map[keyID]bool{}, map[string]keyRange{}
 	for said := ""; ; {
 		linking, hangUp := context.WithCancel(ctx)
@@ -183,6 +184,7 @@ func (s *shard) ask(do func() error) (err error) {
 	if s.from, err = s.dialSource(); err != nil {
 		return sourceError{err}
 	}
+	s.from.Heard = &s.heard
 	return do()
 }
 

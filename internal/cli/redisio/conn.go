@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"example.com/baton/client"
@@ -24,6 +25,8 @@ type Conn struct {
 	Patience time.Duration
 	// AtWork, if it is set, is asked whenever the patience is over. If it reports true, the wait goes on.
 	AtWork func() bool
+	// Heard, if it is set, counts the bytes that are read.
+	Heard *atomic.Int64
 
 	conn     *client.Conn
 	release  func() bool
@@ -53,6 +56,9 @@ func (c *Conn) Read(p []byte) (int, error) {
 	for {
 		c.renew()
 		n, err := c.conn.Read(p)
+		if c.Heard != nil {
+			c.Heard.Add(int64(n))
+		}
 		if n > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || c.AtWork == nil || !c.AtWork() {
 			return n, err
 		}
