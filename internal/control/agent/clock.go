@@ -217,6 +217,11 @@ func (a *Agent) setClock(now host.Instant) {
 			c.stepsUntil = now.Add(stepTime)
 		}
 	}
+	// Strangers' clocks serve only to correct the skew. They would not follow a controller that slewed by them.
+	needsStrangers := a.driver.leads() && a.sharingPeers() < min(2, len(m.Nodes)-1)
+	if needsStrangers && offset != 0 && !enough {
+		a.watchTwo(now)
+	}
 	switch {
 	case now < a.Clock.stepsUntil && m.Reign.Mirrors():
 		if by := wall + skew - offset; by.Abs() > step && r.agreed(step) {
@@ -224,7 +229,7 @@ func (a *Agent) setClock(now host.Instant) {
 			a.forgetPauses(now)
 		}
 	case offset != 0 && (enough || len(m.Nodes) == 3 && len(r.walls) == 2 && r.agreed(step)): // whatever the third shows
-		if most := a.period / slewRatio; enough { // two would leave the third behind, which cannot follow just one of them
+		if most := a.period / slewRatio; enough && !needsStrangers { // two would leave the third behind, which cannot follow just one of them
 			offset += a.keepInStep(r.behind(offset), now)
 			a.Clock.add(min(max(wall+skew-offset, -most), most), now)
 		}
@@ -281,6 +286,32 @@ func (a *Agent) askForTime(now host.Instant) {
 		if n := nodes[(first+i)%len(nodes)]; n.ID != a.self.Node && !n.Down && !a.contact(n.ID).Watched() {
 			a.contact(n.ID).Watch(a.Timing.FirstContact, now)
 			asked++
+		}
+	}
+}
+
+func (a *Agent) sharingPeers() (count int) {
+	for _, p := range a.order {
+		if p.Shares && p.id != a.self.Node {
+			count++
+		}
+	}
+	return count
+}
+
+// watchTwo has the controller watch two nodes that are up, until the next map. Only it corrects the skew, which takes
+// three wall clocks, and it may share no partition.
+func (a *Agent) watchTwo(now host.Instant) {
+	m, watched := a.view(), 0
+	for _, p := range a.order {
+		if n := m.Node(p.id); n != nil && !n.Down && p.Watched() {
+			watched++
+		}
+	}
+	for _, n := range m.Nodes {
+		if watched < 2 && n.ID != a.self.Node && !n.Down && !a.contact(n.ID).Watched() {
+			a.contact(n.ID).Watch(a.Timing.FirstContact, now)
+			watched++
 		}
 	}
 }
