@@ -250,7 +250,11 @@ func (x *Executor) WatchKeys(c *partition.Copy, slot int, keys [][]byte) (watche
 		if v = x.LookAtKeys(t, c, slot, len(keys)); v.Outcome != partition.Go {
 			return nil, v
 		}
-		if records == mostRecords || !t.ExpireBeforeWatch(keys) {
+		if t.MeetsLoan(keys) { // whose transaction may have taken effect already, so its return must not count as a later change
+			t.Abort(false)
+			continue
+		}
+		if records >= mostRecords || !t.ExpireBeforeWatch(keys) {
 			break
 		}
 		_ = t.Commit(false, new(partition.Gate)) // if it fails, they are still due

@@ -10,12 +10,21 @@ type Watch struct {
 	since record.Index
 }
 
+// MeetsLoan reports whether one of the keys is on loan. If so, t must be aborted, and waits for that loan when it begins again.
+func (t *Txn) MeetsLoan(keys [][]byte) bool {
+	for _, key := range keys {
+		if loan := t.Tx.Held[string(key)]; loan != 0 {
+			t.loanWait.Meet(loan)
+			return true
+		}
+	}
+	return false
+}
+
 // ExpireBeforeWatch expires those of the keys that are due, as many as fit in a record, and reports whether any was.
 func (t *Txn) ExpireBeforeWatch(keys [][]byte) bool {
 	for _, key := range keys {
-		if t.Tx.Held[string(key)] == 0 {
-			t.Tx.Examine(key)
-		}
+		t.Tx.Examine(key)
 	}
 	t.Tx.KeepOnlyExpiries()
 	_, count := t.Tx.Changes()
