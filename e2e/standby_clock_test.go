@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -21,6 +22,7 @@ func TestAStandbyFollowsAPrimaryWhoseClocksWereCorrected(t *testing.T) {
 			heldAt := time.Now()
 			east.must(appOf(t, east.cluster).Set(ctx, "hold", "ada", time.Hour).Err())
 			r.ship(east, west)
+			west.await("it has the primary's time", func(s *admin.Status) bool { return math.Abs(s.ClockSkew) < 10 })
 			for range 3 {
 				awaitMark(west)
 			}

@@ -98,6 +98,8 @@ func (m *member) addReign(s *admin.Status, view *partmap.Map) {
 		s.Healthy, s.Problems = false, append(s.Problems, "it is a standby that is still loading, and cannot be promoted yet")
 	case max(r.AheadMs, -r.AheadMs) > clocksApartMs:
 		s.Warnings = append(s.Warnings, fmt.Sprintf("its clock is up to %+.1f s from the primary's, so keys would expire that late after a promotion", float64(r.AheadMs)/1000))
+	case max(r.MarkSkewMs-view.SkewMs, view.SkewMs-r.MarkSkewMs) > clocksApartMs:
+		s.Warnings = append(s.Warnings, fmt.Sprintf("its machines' time of day is %+.1f s from the primary's, so dates would move by that in a promotion", float64(r.MarkSkewMs-view.SkewMs)/1000))
 	}
 	if s.Reign != nil && s.Reign.OtherUsers {
 		s.Warnings = append(s.Warnings, admin.OtherUsers)

@@ -1,15 +1,17 @@
 # A promotion forgot a corrected clock
 
-**Found by** the author of the standby, by reading. An independent tester (a model) reproduced it.
+**Found by** the author of the standby, by reading. Two independent testers (models) reproduced it, and found two more ways.
 
-**Symptom.** The primary's clocks were a minute ahead when its standby was made, and were then corrected. After a promotion `TIME` was 55 s ahead, and a new hold until 30 s from now was gone at once.
+**Symptom.** One region's clocks were a minute off when the standby was made, and were then corrected. After a promotion `TIME` was up to a minute ahead, and two shoppers won the same seat with `SET NX EXAT`. With the standby's clocks still behind, a consumer's next run got a lower token, so its sink ignored it.
 
-**Cause.** The standby kept the skew that it was created with. So its steady clock stayed a minute from the primary's, and from the times in its logs.
+**Cause.** A promoted partition went on from the primary's time. But the standby's skew and its nodes' steady clocks, which give times of day and tokens, knew nothing of that time.
 
-**Fix.** If a mark shows that the regions' wall clocks agree and their steady clocks do not, the standby takes the primary's skew, and its nodes step their steady clocks to fit. A standby keeps nothing by those. Until the next mark it allows for the larger of the two differences. This needs no format, but nodes of v0.5.0 do not step, so it is whole only once all of the standby's are upgraded.
+**Fix.** If two marks in a row show the steady clocks over a second apart, the standby puts the difference into its skew, and its nodes step their steady clocks to the primary's time. A standby keeps nothing by those. Until the next mark it allows for the larger difference. Times of day follow the standby's own machines, and status warns if those disagree with the primary's. This needs no format: it waits until all the nodes that are up report that they would step, which those of v0.5.0 do not.
 
-**What remains.** Clocks that still disagree are not followed, and status warns of those. Drift since the last mark is allowed for only up to 100 ms, since nothing can measure it once the primary is lost.
+The first try only copied the primary's skew once the wall clocks agreed. That left the tokens, and clocks that are corrected after the promotion.
 
-**Test.** `TestAStandbyFollowsAPrimaryWhoseClocksWereCorrected`.
+**What remains.** Drift since the last mark is allowed for only up to 100 ms, since nothing can measure it once the primary is lost.
+
+**Test.** `TestAStandbyFollowsAPrimaryWhoseClocksWereCorrected` and `TestAStandbyStepsOnceToThePrimarysTime`.
 
 **Cost.** None.

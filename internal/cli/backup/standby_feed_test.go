@@ -149,6 +149,18 @@ func TestAShipperReloadsAStandbyOnlyForWhatThatLacksNow(t *testing.T) {
 	}
 }
 
+func TestAStandbysTailMustFitOnItsDisks(t *testing.T) {
+	const disk = 400 << 20
+	_, f := newScriptedPair(t, 0, nil)
+	f.standby.Nodes[0].DiskFree, f.at[0].TailBytes = disk, disk/2
+	if !f.tailIsFull() {
+		t.Error("half of a disk may be past the mark")
+	}
+	if f.standby.Nodes[0].DiskFree, f.at[0].TailBytes = 1, 1<<20; f.tailIsFull() {
+		t.Error("a disk that is full of other files costs the mark")
+	}
+}
+
 func TestANewStandbyIsLaidOutByTheSizesOfAllDatabases(t *testing.T) {
 	const limit = 100 << 20
 	own := &admin.Status{Copies: 3, MinCopies: 2, Partitions: []admin.Partition{{ID: 0}}}

@@ -37,6 +37,10 @@ func (a *Agent) report(now host.Instant) {
 		Full: a.Node.Full(), Starved: a.Node.Starved(), Ahead: a.ahead, Stamped: a.stamped(),
 		Loading: a.holdings.loading, StuckFills: d.StuckFills, Floors: a.firstFloors,
 	}
+	if a.view().Reign.Mirrors() {
+		clocks := a.readClocks(now)
+		r.Steps = clocks.agreed(a.Timing.ClockStep)
+	}
 	a.limitPermit(now)
 	if !r.Loading { // or the plan would find no room for the copies that it has not counted yet
 		r.Memory = a.holdings.memory(a.Node.MemoryLimit(), a.Node.RoomForCopies(), now)

@@ -52,6 +52,7 @@ type Report struct {
 	Starved     bool                 `cbor:",omitempty"` // its disk has lost its reserve
 	Ahead       *Ahead               `cbor:",omitempty"`
 	Stamped     format.Level         `cbor:",omitempty"` // the level of its folder, while that is above its map's
+	Steps       bool                 `cbor:",omitempty"` // it is a standby's, and its clock would step to a new skew. That of v0.5.0 would not.
 	Memory      Memory
 	// Floors are those of the epochs that it has opened last, while a restore is unfinished. Otherwise rounds gather them.
 	Floors []partmap.Floor `cbor:",omitempty"`
@@ -105,6 +106,7 @@ type Controller struct {
 	judged    uint64 // a map with this index or more shows which nodes are live, as of the last decision
 	decideAt  host.Instant
 	skew      struct{ fromMs, toMs int64 } // the last correction asked for
+	steppedAt host.Instant                 // when a standby's clocks were last told to step
 	waveAt    host.Instant                 // when moves last started fills
 	refitAt   host.Instant                 // when the plan is next checked against the nodes' memory
 }

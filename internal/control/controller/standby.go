@@ -97,20 +97,28 @@ func (d *draft) commitMark(r partmap.Reign, q *admin.Pairing) error {
 		return nil
 	}
 	r.Mark, r.MarkMs, r.MarkSkewMs = mark, q.MarkMs, q.SkewMs
-	d.adoptSkew(&r)
+	d.stepToPrimary(&r)
 	d.Reign = &r
 	return nil
 }
 
-// adoptSkew gives a standby the primary's skew, if one region's wall clocks have been put right, and so agree with the
-// other's while the steady clocks do not. The nodes then step their steady clocks, by which a standby keeps nothing.
-func (d *draft) adoptSkew(r *partmap.Reign) {
-	by, step := r.MarkSkewMs-d.m.SkewMs, d.Timing.ClockStep.Milliseconds()
-	if left := r.AheadMs + by; d.SkewByMs != 0 || max(by, -by) <= step || max(left, -left) > step {
+// stepToPrimary moves a standby's steady clock to the primary's time, which its logs have. The difference goes into the
+// skew, and so times of day still follow its own wall clocks. One comparison may have been slow, so it takes two that agree.
+func (d *draft) stepToPrimary(r *partmap.Reign) {
+	const settleTime = 6 * time.Second // after which the nodes have stepped, even for an earlier controller
+	before, step := d.before.Reign, d.Timing.ClockStep.Milliseconds()
+	stepped := d.steppedAt != 0 && d.now.Sub(d.steppedAt) < settleTime || before.Mark != nil && d.now.Sub(d.began) < settleTime
+	stays := func(n *partmap.Node) bool {
+		report := d.reportOf(n.ID)
+		return !n.Down && (report == nil || !report.Steps)
+	}
+	if apart := r.AheadMs - before.AheadMs; max(r.AheadMs, -r.AheadMs) <= step || max(apart, -apart) > step/4 ||
+		stepped || d.SkewByMs != 0 || slices.ContainsFunc(d.m.Nodes, stays) {
 		return
 	}
-	d.SkewByMs, r.AheadMs = by, max(r.AheadMs, 0)+step // which holds before the step and after it
-	d.Log.Warn("one region's clocks have been set, so this standby takes the primary's time", "by", time.Duration(by)*time.Millisecond)
+	d.Log.Warn("the regions' clocks are apart, so this standby takes the primary's time", "by", time.Duration(-r.AheadMs)*time.Millisecond)
+	d.SkewByMs, d.steppedAt = -r.AheadMs, d.now
+	r.AheadMs = max(r.AheadMs, 0) + step // which holds before the step and after it
 }
 
 func (d *draft) promote(r partmap.Reign, q *admin.Pairing, dryRun bool) error {

@@ -5,6 +5,7 @@ import (
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/replica/upkeep"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
 )
@@ -45,5 +46,18 @@ func TestAPromotedStandbysOwnerBeatsLaterOnesOfTheFormerPrimary(t *testing.T) {
 	want(t, "the former primary's clock is later", primary.request(new(bell)).NowMs > west.set[0].request(new(bell)).NowMs, true)
 	if second, third := primary.claim().Owner, primary.claim().Owner; first >= second || second >= third || third >= promoted {
 		t.Errorf("the former primary gave %d, %d and %d, and its successor %d", first, second, third, promoted)
+	}
+}
+
+func TestThePrimarysNamesHoldNoHistoryOnAStandby(t *testing.T) {
+	east, west := loaded(t)
+	primary := east.set[0]
+	primary.saved(primary.HoldForArchive(record.Consumer{Name: history.StandbyName}, 0, primary.request(new(bell))))
+	east.save(east.set...)
+	west.catchUp(east)
+	west.settle(west.nodes...)
+	west.set[0].HearMap(west.current)
+	for n, holds := range map[*node]upkeep.Hold{primary: upkeep.Unread, west.set[0]: upkeep.Free} {
+		want(t, "the hold on its history", n.Holds(n.checkpoint().Number)&upkeep.Unread, holds)
 	}
 }
