@@ -26,6 +26,7 @@ type scriptedPair struct {
 	records            []record.Record // the primary's, of which the first has index 1
 	trimmed, end, mark int             // the last that the primary has trimmed, and that the standby has and has saved
 	readBytes, commits int
+	created            int // the last database
 	mostTailBytes      int
 	reloaded           bool
 }
@@ -38,6 +39,8 @@ func (s *scriptedPair) admin(q admin.Request) (any, error) {
 	switch {
 	case q.Op == admin.OpMark && q.Pairing.Mark != nil:
 		s.mark, s.commits = int(q.Pairing.Mark[0]), s.commits+1
+	case q.Op == admin.OpDatabase:
+		s.created = q.Database
 	case q.Op == admin.OpMirror:
 		s.reloaded = true
 	}
@@ -179,6 +182,19 @@ func TestANewStandbyIsLaidOutByTheSizesOfAllDatabases(t *testing.T) {
 		if len(init.Databases) != len(own.Databases) || (err == nil) != fits {
 			t.Errorf("on %d nodes it has databases %v: %v", count, init.Databases, err)
 		}
+	}
+}
+
+func TestAStandbyGetsTheLargestOfSeveralNewDatabasesFirst(t *testing.T) {
+	s, f := newScriptedPair(t, 0, nil)
+	f.primary = &admin.Status{Partitions: []admin.Partition{{Epoch: 1}}}
+	m := &mark{places: places{0: {}}}
+	for i, bytes := range []int64{20, 63, 10} {
+		f.primary.Databases = append(f.primary.Databases, admin.Database{Number: i + 1, MemoryBytes: bytes, Partition: admin.Partition{ID: i + 1}})
+		m.places[i+1] = place{}
+	}
+	if err := f.prepare(t.Context(), m); !errors.Is(err, errChanged) || s.created != 2 {
+		t.Errorf("it has created database %d: %v", s.created, err)
 	}
 }
 
