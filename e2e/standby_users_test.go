@@ -8,7 +8,10 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/redis/go-redis/v9"
+
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/testing/testcluster"
 )
 
@@ -38,4 +41,19 @@ func TestAStandbyWarnsOfUsersThatOnlyThePrimaryHasChanged(t *testing.T) {
 	}
 	change(1)
 	west.await("it warns no more", func(s *admin.Status) bool { return !warns(s) })
+}
+
+func TestOnlyAnAdminMayTouchAStandbysName(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "users")
+	noError(t, os.WriteFile(file, []byte("indexer streams another-secret\n"), 0o600))
+	options := testcluster.Options{Nodes: 1, Partitions: 1, Env: []string{"BATON_PASSWORD=secret"}, Flags: []string{"--users-file", file}}
+	options.Login.Password = "secret"
+	addr := testcluster.New(t, options).Addrs()[0]
+	indexer := redis.NewClient(&redis.Options{Addr: addr, Username: "indexer", Password: "another-secret"})
+	operator := redis.NewClient(&redis.Options{Addr: addr, Password: "secret"})
+	defer func() { _, _ = indexer.Close(), operator.Close() }()
+
+	noError(t, indexer.Do(t.Context(), "CHANGES.FORGET", 0, "index").Err())
+	saying(t, indexer.Do(t.Context(), "CHANGES.FORGET", 0, history.StandbyName).Err(), "NOPERM")
+	noError(t, operator.Do(t.Context(), "CHANGES.FORGET", 0, history.StandbyName).Err())
 }
