@@ -102,13 +102,14 @@ func (k *Keeper) KeepAccepted(settings []byte) {
 	_ = k.wire.say(&message{Accepted: settings}) // a supervisor that does not hear it keeps nothing
 }
 
-// Begin makes room for the trails. The rest of its methods come after this.
+// Begin makes room for the trails, with as much again for connections that move here past the limit. The rest of its
+// methods come after this.
 func (k *Keeper) Begin(connections int) error {
 	file, err := system.SharedMemory()
 	if err != nil {
 		return err
 	}
-	if k.Memory, err = trail.Create(sharedFile(file), connections); err != nil {
+	if k.Memory, err = trail.Create(sharedFile(file), 2*connections); err != nil {
 		file.Close()
 		return err
 	}

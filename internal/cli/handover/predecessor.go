@@ -24,6 +24,7 @@ type Predecessor struct {
 	own      *elder
 	scripts  []*message
 	briefing *moving.Briefing
+	movable  int
 
 	releases sync.Map // of channels for the answers, by member
 
@@ -38,10 +39,11 @@ type Predecessor struct {
 type elder struct {
 	relative
 	reading sync.Mutex // is free only between two messages
+	seats   heldSeats
 }
 
 func (f *Family) elderAt(conn *net.UnixConn, surveys bool) *elder {
-	return &elder{relative: relative{family: f, wire: wire{UnixConn: conn}, surveys: surveys, gone: make(chan struct{})}}
+	return &elder{relative: relative{family: f, wire: wire{UnixConn: conn}, surveys: surveys, gone: make(chan struct{})}, seats: heldSeats{family: f}}
 }
 
 // Dial asks the gateway at path for its ports. It returns nil if none runs. That gateway serves on until TakeOver.
@@ -82,7 +84,7 @@ func (p *Predecessor) greet(ports *Ports) error {
 		case m.Script != nil:
 			p.scripts = append(p.scripts, m)
 		default:
-			p.briefing = m.Briefing
+			p.briefing, p.movable = m.Briefing, m.Movable
 		}
 	}
 	return p.own.wire.SetDeadline(time.Time{})
@@ -96,7 +98,9 @@ func (p *Predecessor) Prepare(plaintext bool) error {
 	if err := p.family.Gateway.Prepare(p.briefing); err != nil {
 		return err
 	}
-	p.scripts, p.briefing = nil, nil
+	if p.scripts, p.briefing = nil, nil; plaintext {
+		p.own.seats.set(p.movable)
+	}
 	return p.own.wire.say(&message{Ready: &ready{Plaintext: plaintext, Tickets: true, Tracks: true, Surveys: true, Supervisor: p.family.Keeper.supervisorName()}})
 }
 
@@ -129,6 +133,7 @@ func (p *Predecessor) follow(e *elder, decide func(error)) {
 			e.reading.Unlock()
 		}
 		_ = e.wire.Close()
+		e.seats.set(0)
 		decide(unlessEnded(err))
 		leave()
 		p.mu.Lock()
@@ -143,6 +148,7 @@ func (p *Predecessor) hear(e *elder, decide func(error)) error {
 		return err
 	case m.Connection != nil:
 		e.take(m, socket)
+		e.seats.takeOne()
 	case m.Elder:
 		conn, err := socket.UnixConn() // if it fails, that gateway drains its connections
 		if socket.Close(); err == nil {
@@ -151,6 +157,7 @@ func (p *Predecessor) hear(e *elder, decide func(error)) error {
 	case m.Refusal != "":
 		decide(errors.New(m.Refusal))
 	case m.Retired:
+		e.seats.set(m.Movable)
 		decide(nil)
 	case m.Vacated != nil:
 		if answers, waits := p.releases.Load(m.Vacated.Member); waits {

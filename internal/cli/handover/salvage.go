@@ -1,14 +1,11 @@
 package handover
 
 import (
-	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,20 +13,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/baton/client"
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/gateway/errtext"
 	"example.com/baton/internal/front/gateway/moving"
 	"example.com/baton/internal/front/script"
 	"example.com/baton/internal/front/trail"
 	"example.com/baton/internal/platform/sealing"
 	"example.com/baton/internal/platform/system"
 )
-
-// Nodes says how to reach the cluster.
-type Nodes struct {
-	Addrs []string
-	TLS   *tls.Config
-}
 
 // outageTime is how long a connection that pops waits for its partitions. Even a full node keeps its replies so long.
 const outageTime = 10 * time.Minute
@@ -49,10 +40,12 @@ type Salvaged struct{ Kept, Waiting, Closed int }
 
 func (l Leavings) byAge() []string { return slices.Sorted(maps.Keys(l)) }
 
-// Salvage gives g the connections and scripts that other gateways have left. It closes those whose trails are broken,
-// and those with a write whose outcome it has not learned when ctx ends. One that pops is left waiting for that instead.
-// Until a connection is claimed or closed the supervisor keeps it, so g may crash too.
-func (k *Keeper) Salvage(ctx context.Context, g *gateway.Gateway, left Leavings, nodes Nodes) (count Salvaged, err error) {
+// Salvage gives the gateway the connections and scripts that other gateways have left, and closes those whose trails are broken.
+// It returns within half the timeout. A connection with a write whose outcome it has not learned by then waits apart,
+// for the rest of the timeout, or for outageTime if it pops. Until one is claimed or closed the supervisor keeps it, so this
+// gateway may crash too.
+func (f *Family) Salvage(left Leavings, nodes Nodes) (count Salvaged, err error) {
+	k, g, began := f.Keeper, f.Gateway, time.Now()
 	var orphans []orphan
 	var scripts []trail.Script
 	var lastID uint64
@@ -76,18 +69,30 @@ func (k *Keeper) Salvage(ctx context.Context, g *gateway.Gateway, left Leavings,
 	if len(left) > 0 {
 		g.NumberAfter(lastID)
 	}
-	known := k.Briefing().Nodes // the seeds may all have been retired
-	nodes.Addrs = slices.Concat(nodes.Addrs, known[:min(len(known), 8)])
-	later, waits := settleSome(ctx, seriesOf(orphans), nodes)
-	compiling.Wait()
-	late := slices.DeleteFunc(slices.Clone(orphans), func(o orphan) bool { return !waits[o.moved.Remains] })
-	count.Kept = k.join(g, slices.DeleteFunc(orphans, func(o orphan) bool { return waits[o.moved.Remains] }))
-	count.Waiting, count.Closed = len(late), count.Closed-count.Kept-len(late)
-	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), outageTime)
+	nodes.Addrs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(nodes.Addrs, k.Briefing().Nodes)))) // the seeds may all have been retired
+	asking, open := newInquiry(nodes), seriesOf(orphans)
+	// joinBy gives g the orphans that are settled by then, and those whose unsettled writes are none to wait for.
+	joinBy := func(limit time.Duration, waitsFor func(trail.Number) bool) (adopted int) {
+		ctx, cancel := context.WithDeadline(context.Background(), began.Add(limit))
 		defer cancel()
-		settle(ctx, later, nodes)
-		k.join(g, late)
+		asking.run(ctx, open)
+		var waiting map[*trail.Remains]bool
+		open, waiting = concludeOrPutOff(open, waitsFor)
+		compiling.Wait()
+		waits := func(o orphan) bool { return waiting[o.moved.Remains] }
+		adopted = k.join(g, slices.DeleteFunc(slices.Clone(orphans), waits))
+		orphans = slices.DeleteFunc(orphans, func(o orphan) bool { return !waits(o) })
+		return adopted
+	}
+	count.Kept = joinBy(g.Config.Timeout/2, func(trail.Number) bool { return true })
+	count.Waiting, count.Closed = len(orphans), count.Closed-count.Kept-len(orphans)
+	seats := heldSeats{family: f}
+	seats.set(len(orphans))
+	go func() {
+		joinBy(g.Config.Timeout, func(n trail.Number) bool { return n.Pops })
+		seats.set(len(orphans))
+		joinBy(outageTime, func(trail.Number) bool { return false })
+		seats.set(0)
 		for folder := range left {
 			k.release(Role(folder + trailsName))
 		}
@@ -156,14 +161,14 @@ func movedFrom(trails *trail.Memory, file sharedFile, name string, socket system
 	return m
 }
 
-// join gives g the orphans whose writes are settled, and closes the rest.
+// join gives g some orphans.
 func (k *Keeper) join(g *gateway.Gateway, orphans []orphan) (adopted int) {
 	var claiming errgroup.Group
 	var count atomic.Int64
 	claiming.SetLimit(mostClaims)
 	for _, o := range orphans {
 		claiming.Go(func() error {
-			if joined := k.joinIfSettled(g, o); joined {
+			if joined := k.joinOne(g, o); joined {
 				count.Add(1)
 			}
 			return nil
@@ -173,12 +178,18 @@ func (k *Keeper) join(g *gateway.Gateway, orphans []orphan) (adopted int) {
 	return int(count.Load())
 }
 
-// joinIfSettled starts nothing for a client that has shut its side, since it may have gone.
-func (k *Keeper) joinIfSettled(g *gateway.Gateway, o orphan) (adopted bool) {
+// joinOne starts nothing for a client that has shut its side, since it may have gone, or that has a write in doubt. That
+// one is answered, since a stock client would send it again if it were only closed.
+func (k *Keeper) joinOne(g *gateway.Gateway, o orphan) (adopted bool) {
 	_, _, shut, gone := o.socket.Progress()
-	o.moved.Remains.Unsettled = o.moved.Remains.Unsettled || shut
+	r := o.moved.Remains
+	r.Unsettled = r.Unsettled || shut || len(r.Unanswered) > 0
+	for command := range r.Unanswered {
+		r.Replies[command] = []byte("-" + errtext.Unknown + "\r\n")
+	}
+	clear(r.Unanswered)
 	switch {
-	case gone != nil || len(o.moved.Remains.Unanswered) > 0:
+	case gone != nil:
 		go k.part(o.name, o.socket)
 	case k.claim(o.name, o.socket, o.moved):
 		return adopt(g, o.moved, o.socket)
@@ -195,108 +206,5 @@ func (k *Keeper) part(name Role, socket system.Descriptor) {
 	defer socket.Close()
 	if granted, _ := k.ask(&message{Claim: &claim{Name: name}}, none); granted {
 		socket.Part(outageTime)
-	}
-}
-
-// quickest returns the first node to answer, even with a refusal, or "" if none does.
-func (n Nodes) quickest(ctx context.Context) string {
-	answered := make(chan string, len(n.Addrs))
-	for _, addr := range n.Addrs {
-		go func() {
-			conn, err := client.Dial(ctx, addr, client.Login{TLS: n.TLS})
-			if err == nil {
-				defer conn.Close()
-				_, err = conn.Call(ctx, "PING")
-			}
-			if err == nil || client.Message(err) != "" {
-				answered <- addr
-			}
-		}()
-	}
-	select {
-	case addr := <-answered:
-		return addr
-	case <-ctx.Done():
-		return ""
-	}
-}
-
-func settle(ctx context.Context, all []*series, nodes Nodes) {
-	inquire(ctx, all, nodes)
-	for _, s := range all {
-		s.conclude()
-	}
-}
-
-// settleSome is settle for all but the writes that putOff returns.
-func settleSome(ctx context.Context, all []*series, nodes Nodes) (later []*series, waiting map[*trail.Remains]bool) {
-	inquire(ctx, all, nodes)
-	later, waiting = putOff(all)
-	for _, s := range all {
-		s.conclude()
-	}
-	return later, waiting
-}
-
-func inquire(ctx context.Context, all []*series, nodes Nodes) {
-	const attemptTime = 500 * time.Millisecond
-	open := slices.DeleteFunc(slices.Clone(all), (*series).settled)
-	for pause := time.Duration(0); len(open) > 0 && ctx.Err() == nil; pause += time.Millisecond {
-		time.Sleep(pause)
-		attempt, cancel := context.WithTimeout(ctx, attemptTime)
-		byRoute, guide := map[route][]*series{}, nodes.quickest(attempt)
-		for _, s := range open {
-			s.addr = cmp.Or(s.addr, guide)
-			byRoute[s.route] = append(byRoute[s.route], s)
-			s.addr = ""
-		}
-		var asking sync.WaitGroup
-		for r, some := range byRoute {
-			asking.Go(func() { ask(attempt, r, nodes.TLS, some) })
-		}
-		asking.Wait()
-		cancel()
-		open = slices.DeleteFunc(open, (*series).settled)
-	}
-}
-
-// ask gives up at any error, since whatever is left unanswered is asked again.
-func ask(ctx context.Context, r route, config *tls.Config, some []*series) {
-	login := client.Login{TLS: config}
-	if r.password != "" {
-		login.User, login.Password = r.user, r.password
-	}
-	conn, err := client.Dial(ctx, r.addr, login)
-	if err != nil {
-		return
-	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	replies := client.NewReader(conn, r.addr)
-	for len(some) > 0 {
-		var sent []question // by tag
-		var requests []byte
-		for _, s := range some {
-			for _, q := range s.questions() {
-				words := []string{q.verb, strconv.Itoa(len(sent))}
-				for _, n := range q.args {
-					words = append(words, strconv.FormatUint(n, 10))
-				}
-				sent, requests = append(sent, q), client.AppendCommand(requests, words...)
-			}
-		}
-		go conn.Write(requests) //nolint:errcheck // a read meets the same error
-		answers := make([]answer, len(sent))
-		for range sent {
-			if tagged, _ := replies.Value().([]any); replies.Err() != nil {
-				return
-			} else if len(tagged) == 3 {
-				answers[tagged[0].(int64)] = answer{tagged[1].(string), tagged[2].(string)}
-			}
-		}
-		for tag, q := range sent {
-			q.take(answers[tag])
-		}
-		some = slices.DeleteFunc(some, func(s *series) bool { return s.refused || s.settled() })
 	}
 }

@@ -65,8 +65,9 @@ func TestNoWriteOfADeadGatewayRunsBehindOneThatIsToRunAfresh(t *testing.T) {
 	for i := range uint64(writes) {
 		r.Unanswered[i] = trail.Number{ID: 7, Number: i + 1, Floor: 1}
 	}
-	settle(t.Context(), seriesOf([]orphan{{moved: &moving.Moved{Remains: r}}}), Nodes{Addrs: []string{l.Addr().String()}})
-	if len(r.Unanswered) > 0 {
+	all := seriesOf([]orphan{{moved: &moving.Moved{Remains: r}}})
+	newInquiry(Nodes{Addrs: []string{l.Addr().String()}}).run(t.Context(), all)
+	if all[0].conclude(); len(r.Unanswered) > 0 {
 		t.Fatalf("%d writes are in doubt", len(r.Unanswered))
 	}
 	count := len(r.Replies)

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"maps"
 	"net"
+	"path"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,10 @@ import (
 // be it a successor, a gateway that salvages, or the giver taking it back, first makes a trail of its own for it. It then
 // claims it: the supervisor swaps the old name for the new, if it still has the old. So each connection has just one trail
 // at every moment, and just one claim succeeds. That makes it safe to offer what a gateway has left to all the others.
+
+// spareDescriptors is how many a supervisor needs to hear its gateways, and to start more. Each gateway fits its clients to
+// the limit, but the supervisor holds those of all. The system gives out the lowest, so a number shows how many are left.
+const spareDescriptors = 64
 
 // Stores is all that a supervisor keeps.
 type Stores struct {
@@ -191,10 +196,18 @@ func (s *Store) change(m *message, socket system.Descriptor) (granted bool) {
 	case m.Claim != nil && !granted:
 		socket.Close()
 	default:
+		if isConnection(m.Port.Role) && int(socket) >= system.DescriptorLimit()-spareDescriptors {
+			socket.Close()
+			socket = none // its name still lets it be handed over, but a crash closes it
+		}
 		s.part(m.Port.Role).drop(m.Port.Role)
 		s.part(m.Port.Role).hold(m.Port.Role, m.Port.Addr, socket)
 	}
 	return granted
+}
+
+func isConnection(name Role) bool {
+	return !slices.Contains(roles, name) && path.Base(string(name)) != trailsName
 }
 
 func (s *Store) part(name Role) *Ports {

@@ -84,7 +84,8 @@ func (s *Successor) brief(ports *Ports) error {
 			oldestVersion, latestVersion, m.Hello.Oldest, m.Hello.Latest)
 		return errors.Join(err, s.wire.say(&message{Refusal: err.Error()}))
 	}
-	err = cmp.Or(s.wire.say(&message{Version: version, Surveys: true}), ports.sendTo(&s.wire), s.sendScripts(), s.wire.say(&message{Briefing: s.family.Gateway.Briefing()}))
+	err = cmp.Or(s.wire.say(&message{Version: version, Surveys: true}), ports.sendTo(&s.wire), s.sendScripts(),
+		s.wire.say(&message{Briefing: s.family.Gateway.Briefing(), Movable: s.family.Gateway.CountConnections(system.Detachable)}))
 	if err != nil {
 		return err
 	}
@@ -106,10 +107,11 @@ func (s *Successor) HandOver(consumers Consumers) error {
 	s.family.Gateway.SetSuccessor(s)
 	s.Invite()
 	_ = s.awaitTransit(0)
+	left := s.family.Gateway.CountConnections(s.Takes)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.retired = s.failure == nil; s.retired {
-		go s.wire.say(&message{Retired: true}) //nolint:errcheck // the end of the connection says the same
+		go s.wire.say(&message{Retired: true, Movable: left}) //nolint:errcheck // the end of the connection says the same
 	}
 	return s.failure
 }

@@ -65,6 +65,9 @@ type message struct {
 	Retired    bool          `cbor:",omitempty"`
 	Elder      bool          `cbor:",omitempty"` // the socket is to an earlier gateway, which still has connections
 
+	// Movable counts the connections that may yet come. It is set beside a Briefing, and beside a predecessor's Retired.
+	Movable int `cbor:",omitempty" json:",omitempty"`
+
 	Surveys  bool      `cbor:",omitempty" json:",omitempty"` // beside a Version or an Elder: that gateway answers a Survey
 	Survey   *survey   `cbor:",omitempty" json:",omitempty"`
 	Surveyed *surveyed `cbor:",omitempty" json:",omitempty"` // behind any scripts and connections that it has brought

@@ -80,13 +80,11 @@ func (p *gatewayProcess) salvageOffers() {
 }
 
 func (p *gatewayProcess) salvage(left handover.Leavings) {
-	ctx, cancel := context.WithTimeout(context.Background(), p.Timeout/2)
-	defer cancel()
 	nodes := handover.Nodes{Addrs: p.Nodes, TLS: p.trusted.Load()}
 	if len(p.Peers) > 0 { // only the last gateway's briefing says which region it was with
 		nodes.Addrs = nil
 	}
-	switch count, err := p.family.Keeper.Salvage(ctx, p.gateway, left, nodes); {
+	switch count, err := p.family.Salvage(left, nodes); {
 	case err != nil:
 		p.log.Error("cannot keep the connections of the gateway that crashed", "error", err)
 	case count != handover.Salvaged{}:

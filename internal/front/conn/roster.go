@@ -19,7 +19,8 @@ type Kind uint8
 const (
 	Stranger Kind = iota // it has never logged in
 	User
-	Peer // it is from a node of the cluster, so it always has room and takes none
+	Moved // it is a User that another gateway has seated, so it has room even past the limit
+	Peer  // it is from a node of the cluster, so it always has room and takes none
 )
 
 // KindOf returns that of a new client with these rights.
@@ -48,6 +49,7 @@ type Roster[C member] struct {
 	limit atomic.Int64 // not under mu, since a forwarder is started under a lock of the same rank
 
 	mu        rank.Mutex[rank.Connections]
+	held      int
 	seated    map[uint64]C
 	strangers list.List // of C, oldest first
 	peers     int
@@ -56,6 +58,13 @@ type Roster[C member] struct {
 
 // SetLimit says how many clients there is room for. A lower limit closes nobody.
 func (r *Roster[C]) SetLimit(clients int) { r.limit.Store(int64(clients)) }
+
+// Hold changes how many seats are kept for connections that are to move here.
+func (r *Roster[C]) Hold(more int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.held += more
+}
 
 // Shut has the roster take only peers from now on.
 func (r *Roster[C]) Shut() {
@@ -68,11 +77,12 @@ func (r *Roster[C]) Shut() {
 func (r *Roster[C]) Seat(c C, id uint64, kind Kind) (room bool, ousted C) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if kind != Peer && r.full() && r.strangers.Len() > 0 {
+	needsRoom := kind == Stranger || kind == User
+	if needsRoom && r.full() && r.strangers.Len() > 0 {
 		ousted = r.strangers.Remove(r.strangers.Front()).(C)
 		delete(r.seated, ousted.place().id)
 	}
-	if kind != Peer && (r.shut || r.full()) {
+	if kind != Peer && r.shut || needsRoom && r.full() {
 		return false, ousted
 	}
 	if r.seated == nil {
@@ -86,12 +96,12 @@ func (r *Roster[C]) Seat(c C, id uint64, kind Kind) (room bool, ousted C) {
 	case Peer:
 		s.peer = true
 		r.peers++
-	case User:
+	case User, Moved:
 	}
 	return true, ousted
 }
 
-func (r *Roster[C]) full() bool { return int64(len(r.seated)-r.peers) >= r.limit.Load() }
+func (r *Roster[C]) full() bool { return int64(len(r.seated)-r.peers+r.held) >= r.limit.Load() }
 
 // TurnAway closes a connection for which there was no room. It blocks briefly.
 func (r *Roster[C]) TurnAway(c host.Conn) {

@@ -97,7 +97,7 @@ const stuckTime = 5 * time.Second
 // Welcome takes a new connection, which has come through a door.
 func (g *Hall) Welcome(conn host.Conn, asCluster bool, d *pubsub.Door) {
 	c := g.clientFor(conn, asCluster, g.LastID.Add(1), g.Accepted.Add(1))
-	g.seat(c, conn, func() {
+	g.seat(c, conn, false, func() {
 		c.attach(conn)
 		c.advanceTrail()
 	})
@@ -114,8 +114,12 @@ func (g *Hall) clientFor(raw host.Conn, asCluster bool, id, turn uint64) *client
 }
 
 // seat has the client's worker call attach, or else turns the connection away.
-func (g *Hall) seat(c *client, raw host.Conn, attach func()) (seated bool) {
-	room, ousted := g.Roster.Seat(c, c.state.ID, conn.KindOf(c.state.Rights))
+func (g *Hall) seat(c *client, raw host.Conn, moved bool, attach func()) (seated bool) {
+	kind := conn.KindOf(c.state.Rights)
+	if moved && kind == conn.User {
+		kind = conn.Moved
+	}
+	room, ousted := g.Roster.Seat(c, c.state.ID, kind)
 	if ousted != nil {
 		ousted.worker.Do(ousted.close)
 	}

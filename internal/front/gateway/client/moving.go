@@ -52,6 +52,19 @@ func (g *Hall) Invitations() iter.Seq[int] {
 	}
 }
 
+// CountConnections is that of the gateway.
+func (g *Hall) CountConnections(counts func(host.Socket) bool) (n int) {
+	all := g.Roster.All()
+	g.OnEachWorker(func(w *Worker) {
+		for _, c := range all {
+			if c.worker == w && c.Socket != nil && counts(c.Socket.Host()) {
+				n++
+			}
+		}
+	})
+	return n
+}
+
 func (c *client) invite() {
 	if to := c.worker.Hall.successor.Load(); c.move.to != to {
 		c.leaveShortWay()
@@ -185,7 +198,7 @@ func (g *Hall) Adopt(conn host.Conn, m *moving.Moved) {
 	admitted := c.state.Become(m.Client, g.Config.Users())
 	c.desk.password, c.out.Proto = g.LoginOf(m.Client.User, m.Client.Password).Password, m.Client.Proto
 	c.doubts, c.waited, c.failed, c.move.popWaited = m.Doubts, m.Waited, m.Failed, m.PopWaited
-	seated := g.seat(c, conn, func() {
+	seated := g.seat(c, conn, true, func() {
 		c.trailing.trail = m.Trail
 		if c.attach(conn); c.Socket == nil {
 			c.endTrail()
