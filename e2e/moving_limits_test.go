@@ -14,14 +14,26 @@ import (
 
 // wrongClock relays connections to a server, and shifts its answers to TIME.
 func wrongClock(t *testing.T, server string, by time.Duration) (url string) {
-	port, answer := succeeds(net.Listen("tcp", "127.0.0.1:0"))(t), regexp.MustCompile(`^\*2\r\n\$10\r\n\d{10}`)
+	return "redis://baton@" + shiftingClock(t, server, func() time.Duration { return by })
+}
+
+func shiftingClock(t *testing.T, server string, by func() time.Duration) (addr string) {
+	answer := regexp.MustCompile(`^\*2\r\n\$10\r\n\d{10}`)
+	return rewriting(t, server, func(b []byte) []byte {
+		return answer.ReplaceAllLiteral(b, fmt.Append(nil, "*2\r\n$10\r\n", time.Now().Add(by()).Unix()))
+	})
+}
+
+// rewriting relays connections to a server, and changes what it sends.
+func rewriting(t *testing.T, server string, rewrite func([]byte) []byte) (addr string) {
+	port := succeeds(net.Listen("tcp", "127.0.0.1:0"))(t)
 	t.Cleanup(func() { port.Close() })
 	relay := func(near, far net.Conn) {
 		defer near.Close()
 		go func() { _, _ = io.Copy(far, near); far.Close() }()
 		buf := make([]byte, 64<<10)
 		for n, err := far.Read(buf); err == nil; n, err = far.Read(buf) {
-			_, _ = near.Write(answer.ReplaceAllLiteral(buf[:n], fmt.Append(nil, "*2\r\n$10\r\n", time.Now().Add(by).Unix())))
+			_, _ = near.Write(rewrite(buf[:n]))
 		}
 	}
 	go func() {
@@ -33,7 +45,7 @@ func wrongClock(t *testing.T, server string, by time.Duration) (url string) {
 			}
 		}
 	}()
-	return "redis://baton@" + port.Addr().String()
+	return port.Addr().String()
 }
 
 func TestMovingRefusesAClockThatWouldExpireKeysEarly(t *testing.T) {

@@ -42,7 +42,7 @@ func TestImportFindsWhatGroupsTellNoReplica(t *testing.T) {
 	}
 	m.says("the two agree", "import", "--verify", s.url)
 
-	// So Redis 8's ids for dropping repeats, which are left behind, cannot be missed in silence.
+	// So a producer cannot lose Redis 8's dropping of repeats in silence.
 	if app.Do(m.ctx, "XADD", "idle", "IDMP", "shop", "1", "*", "f", "v").Err() == nil {
 		t.Error("Baton takes an id for dropping repeats")
 	}

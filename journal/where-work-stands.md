@@ -4,7 +4,7 @@ Delete each line when it is done.
 
 ## Losses and wrong answers, which come before more speed work
 
-- A script or pop that gets `UNKNOWN` loses its element, and an import drops `IDMP` ids. Both are stated as limits.
+- A script or pop that gets `UNKNOWN` loses its element. That is stated as a limit.
 - The order of messages that broke once with rarer ticks was not found again in 2,250 seeds.
 
 ## Failures that can turn CI red

@@ -77,14 +77,14 @@ func (j *job) checkSource(ctx context.Context, primaries redisio.Primaries) erro
 	if slices.ContainsFunc(primaries, func(p redisio.Primary) bool { return p.Moving }) {
 		return errResharding
 	}
+	if err := j.target.checkClocks(ctx, primaries, false); err != nil {
+		return err
+	}
 	c, err := j.Redis.Dial(ctx, primaries.Serving(resp.Slot([]byte(redisio.SealKey))).Addr, redisio.DefaultPatience)
 	if err != nil {
 		return err
 	}
 	defer c.Close()
-	if lead, err := c.ClockLead(); err == nil && j.target.lead-lead > redisio.MaxClockLead {
-		return fmt.Errorf("its clock is %s behind the cluster's, where keys would expire that much early: set the clocks right", (j.target.lead - lead).Round(time.Second))
-	}
 	// Were the way back still running, each change would come round again.
 	found, err := c.Call("EXISTS", redisio.SealKey)
 	if err == nil && redisio.Int(found) > 0 {
@@ -142,9 +142,12 @@ func (w *watcher) run(ctx, stop context.Context) error {
 				finished = finished && mended
 			}
 		}
+		skew := w.target.checkClocks(ctx, primaries, finished)
 		switch {
 		case ctx.Err() != nil:
 			return nil // a shard has the error
+		case skew != nil:
+			return fmt.Errorf("%w. %s", skew, startAnew(w.AsDatabase))
 		case finished:
 			return nil
 		case stop.Err() != nil && now.loading:

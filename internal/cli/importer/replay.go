@@ -24,6 +24,7 @@ import (
 //     in a transaction behind a probe, which says whether the key was there. See marks for how most are spared that.
 //   - One that edits or reads the bytes of a HyperLogLog, which differ by server.
 //   - One that reads a stale key and writes another.
+//   - A COPY of a hash whose fields have deadlines. Valkey leaves out those that are due by its clock, and tells no replica.
 //
 // A stale key's commands are passed over until its copy has been written. Copying on every write would be simpler, but
 // the source stops for as long as it dumps a key, and a large sorted set that is written all the time
@@ -173,7 +174,7 @@ func (b *batch) write(name string, args, keys [][]byte, sendable bool) error {
 	for _, key := range keys {
 		id := keyID{b.database, string(key)}
 		sendable = sendable && !b.stale.blocks(id) && !b.lacking[id] && b.misfit(b.database, key) == nil
-		sendable = sendable && (!editsBytes(name) || b.marks.get(b.database, key)&counted == 0)
+		sendable = sendable && b.marks.get(b.database, key)&marksThatMislead(name) == 0
 	}
 	st := step{name: name, end: b.offset, database: b.database, keys: keys}
 	if sendable && fits(args) && !countsFromNow(name, args) {
@@ -201,8 +202,15 @@ func hasOption(options [][]byte, names ...string) bool {
 	})
 }
 
-func editsBytes(name string) bool {
-	return name == "append" || name == "setrange" || name == "setbit" || name == "bitfield" || name == "bitop"
+// marksThatMislead are those of the keys on which a command may have another effect than it had on the source.
+func marksThatMislead(name string) mark {
+	switch name {
+	case "append", "setrange", "setbit", "bitfield", "bitop":
+		return counted
+	case "copy":
+		return mortalFields
+	}
+	return 0
 }
 
 func countsFromNow(name string, args [][]byte) bool {

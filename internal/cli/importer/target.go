@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	public "example.com/baton/client"
@@ -31,7 +32,7 @@ type target struct {
 	began   *admin.Status
 	gateway *gateway.Gateway
 	addr    string
-	lead    time.Duration // of the cluster's clock over this machine's
+	clock   atomic.Pointer[redisio.Clock]
 }
 
 func openTarget(ctx context.Context, opts Options) (*target, error) {
@@ -72,12 +73,7 @@ func openTarget(ctx context.Context, opts Options) (*target, error) {
 	if err != nil {
 		return nil, errors.Join(err, port.Close())
 	}
-	c, err := t.dial(ctx)
-	if err == nil {
-		defer c.Close()
-		t.lead, err = c.ClockLead()
-	}
-	if err != nil {
+	if err := t.readClock(ctx); err != nil {
 		t.close()
 		return nil, err
 	}
@@ -107,9 +103,6 @@ func finish(c *redisio.Conn, intoCaches bool) (err error) {
 	}
 	return nil
 }
-
-// now is the time by which the cluster expires keys.
-func (t *target) now() time.Time { return time.Now().Add(t.lead) }
 
 func (t *target) close() { t.gateway.Stop() }
 

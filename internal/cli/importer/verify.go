@@ -225,6 +225,9 @@ func (v *verifier) findExtras(ctx context.Context) error {
 
 func (v *verifier) compareLive(ctx context.Context) error {
 	primaries, err := v.Redis.Survey(ctx)
+	if err == nil {
+		err = v.target.checkClocks(ctx, primaries, false) // what is due in the cluster is left out on both sides
+	}
 	if err != nil {
 		return fmt.Errorf("the source: %w", err)
 	}

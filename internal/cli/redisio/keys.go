@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 	"strconv"
-	"time"
 
 	"example.com/baton/internal/front/rdb"
 	"example.com/baton/internal/storage/record"
@@ -24,8 +23,6 @@ const (
 	stagedPartItems      = 50 * PartItems
 	// MaxCommandBytes is safely under what a gateway takes.
 	MaxCommandBytes = 31 << 20
-	// MaxClockLead is how far a copy's clock may be ahead of its original's. Deadlines travel as times of day.
-	MaxClockLead = 10 * time.Second
 )
 
 // Scan calls visit with each page of the selected database's keys, leaving out the way back's own.
@@ -49,12 +46,6 @@ func (c *Conn) Scan(database int, visit func(keys [][]byte) error) error {
 			return nil
 		}
 	}
-}
-
-// ClockLead returns how far the server's clock is ahead of this machine's. It is too low by up to a round trip.
-func (c *Conn) ClockLead() (time.Duration, error) {
-	reply, err := c.Call("TIME")
-	return time.Until(time.Unix(Int(Item(reply, 0)), Int(Item(reply, 1))*1000)), err
 }
 
 // Holdable reports whether a reply of TYPE names a type that Baton has.

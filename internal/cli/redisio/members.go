@@ -11,10 +11,10 @@ import (
 // one that forked from such a stream, or if it has the primary's own address. But a replica that has been detached has forked
 // just as a successor has. So one that was seen beside the primary is a rival, and succeeds it only by becoming its primary.
 type members struct {
-	settled bool            // a survey has found all the primaries; until then the addresses are taken on trust
-	nodes   map[string]bool // of a cluster, by id
-	rivals  map[string]bool // says of every known stream whether it is a rival's
-	primary Primary         // of a Redis that is no cluster
+	settled bool             // a survey has found all the primaries; until then the addresses are taken on trust
+	claims  map[string]claim // the latest of every node of a cluster, by id
+	rivals  map[string]bool  // says of every known stream whether it is a rival's
+	primary Primary          // of a Redis that is no cluster
 	// contenders are the rivals that have been seen with writes of their own. Silence does not show that they are not in use.
 	contenders Primaries
 }
@@ -25,21 +25,19 @@ type server struct {
 	isPrimary bool
 	named     []string // the addresses of the others that it knows
 	nodeID    string
-	nodeIDs   []string // all that it knows
+	claims    map[string]claim // of all the nodes that it knows, by id
 }
 
 // admit reports whether a server belongs, and if so learns from it.
 func (m *members) admit(s *server) bool {
-	if m.nodes == nil {
-		m.nodes, m.rivals = map[string]bool{}, map[string]bool{}
+	if m.claims == nil {
+		m.claims, m.rivals = map[string]claim{}, map[string]bool{}
 	}
-	if len(m.nodes) > 0 && !m.nodes[s.nodeID] || m.settled && s.Cluster != m.primary.Cluster {
+	if _, known := m.claims[s.nodeID]; len(m.claims) > 0 && !known || m.settled && s.Cluster != m.primary.Cluster {
 		return false
 	}
 	if s.Cluster {
-		for _, id := range s.nodeIDs {
-			m.nodes[id] = true
-		}
+		m.noteClaims(s)
 		return true
 	}
 	_, known := m.rivals[s.Stream]

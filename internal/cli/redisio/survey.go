@@ -108,6 +108,7 @@ type Primary struct {
 	ForkedFrom string
 	// Counts has its counts of commands, if it tells them.
 	Counts Info
+	Clock  Clock
 
 	epoch    int64 // of its claim to its slots
 	forkedAt int64 // the first offset that is not of that stream
@@ -147,8 +148,8 @@ func (ps Primaries) Keys() (n int64) {
 	return n
 }
 
-// Survey asks every server what it is, and believes each only about itself. It returns the primaries that it found, and an
-// error if they do not serve every slot. It keeps to the Redis that it first found. Its connections are kept until ctx ends.
+// Survey asks every server what it is. It returns the primaries that it found, and an error if they do not serve every slot.
+// It keeps to the Redis that it first found. Its connections are kept until ctx ends.
 func (r *Redis) Survey(ctx context.Context) (Primaries, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -157,7 +158,7 @@ func (r *Redis) Survey(ctx context.Context) (Primaries, error) {
 	}
 	var found Primaries
 	var failures []error
-	var strangers []*server
+	var strangers, admitted []*server
 	r.answered = nil
 	for asked := 0; asked < len(r.addrs); {
 		servers, errs := r.ask(ctx, r.addrs[asked:])
@@ -168,7 +169,7 @@ func (r *Redis) Survey(ctx context.Context) (Primaries, error) {
 				if !r.members.admit(s) {
 					return false
 				}
-				if r.answered = append(r.answered, s.Addr); !s.isPrimary {
+				if r.answered, admitted = append(r.answered, s.Addr), append(admitted, s); !s.isPrimary {
 					r.members.dropContender(&s.Primary)
 				}
 				if s.isPrimary && s.Slots.First() >= 0 && !slices.ContainsFunc(found, func(p Primary) bool { return p.RunID == s.RunID }) {
@@ -195,7 +196,8 @@ func (r *Redis) Survey(ctx context.Context) (Primaries, error) {
 		failures = slices.Insert(failures, 0, err)
 	}
 	found, refusals := r.members.withoutRivals(found)
-	found, err := settleClaims(found, append(refusals, failures...))
+	found, deposed := r.members.withoutDeposed(found, admitted)
+	found, err := settleClaims(found, slices.Concat(refusals, deposed, failures))
 	if err == nil {
 		r.members.settled, r.members.primary = true, found[0]
 		r.members.dropContender(&found[0])
@@ -320,7 +322,7 @@ func since(version string, first, second int64) bool {
 	return slices.Compare([]int64{number(before), major(after)}, []int64{first, second}) >= 0
 }
 
-// Describe asks one server what a survey would. It has no Counts if it is not a primary.
+// Describe asks one server what a survey would. It has no Counts or Clock if it is not a primary.
 func (c *Conn) Describe() (*Primary, error) {
 	s, err := describe(c)
 	if err != nil {
@@ -355,6 +357,7 @@ func describe(c *Conn) (*server, error) {
 	if s.isPrimary {
 		reply, _ = c.Call("INFO", "commandstats")
 		s.Counts = ParseInfo(reply)
+		s.Clock, _ = c.Clock() // not every user may ask
 	}
 	if s.Cluster {
 		s.Moving = s.isPrimary && migrates(c, info)
@@ -391,31 +394,29 @@ func (c *Conn) Epoch() (int64, error) {
 	return s.epoch, err
 }
 
-// readNodes takes in the server's own line, and the ids and addresses in the others. A line is:
+// readNodes takes in the reply of CLUSTER NODES. A line is:
 //
 //	id ip:port@bus[,hostname] flags primary ping pong epoch link slots...
 func (s *server) readNodes(text string) {
+	s.claims = map[string]claim{}
 	for line := range strings.Lines(text) {
 		words := strings.Fields(line)
 		if len(words) < 8 {
 			continue
 		}
-		if s.nodeIDs = append(s.nodeIDs, words[0]); !strings.Contains(words[2], "myself") {
-			addr, more, _ := strings.Cut(words[1], "@")
+		addr, more, _ := strings.Cut(words[1], "@")
+		c := claim{addr: addr, epoch: number(words[6]), runs: words[8:]}
+		if s.claims[words[0]] = c; !strings.Contains(words[2], "myself") {
 			if colon := strings.LastIndexByte(addr, ':'); colon > 0 {
 				hostname := append(strings.Split(more, ","), "")[1]
 				s.named = append(s.named, net.JoinHostPort(cmp.Or(hostname, addr[:colon]), addr[colon+1:]))
 			}
 			continue
 		}
-		s.nodeID, s.epoch = words[0], number(words[6])
-		for _, run := range words[8:] {
-			if strings.HasPrefix(run, "[") {
-				s.Moving = true
-				continue
-			}
-			first, last, _ := strings.Cut(run, "-")
-			for slot := max(number(first), 0); slot <= min(number(cmp.Or(last, first)), client.Slots-1); slot++ {
+		s.nodeID, s.epoch = words[0], c.epoch
+		s.Moving = s.Moving || slices.ContainsFunc(c.runs, isMove)
+		for first, last := range c.slots {
+			for slot := first; slot <= last; slot++ {
 				s.Slots[slot] = true
 			}
 		}

@@ -29,7 +29,7 @@ type clusterReader struct {
 	login  public.Login
 	nodes  *client.Tracker
 	status *admin.Status
-	lead   time.Duration            // of the cluster's clock over this machine's
+	clock  redisio.Clock
 	conns  map[string]*redisio.Conn // nil if the status may be out of date
 }
 
@@ -47,16 +47,13 @@ func newClusterReader(ctx context.Context, cfg *changes.Config) (*clusterReader,
 	// A copy is rare, so find out now whether it would be allowed.
 	c, err := r.active(ctx, 0)
 	if err == nil {
-		if lead, err := c.ClockLead(); err == nil {
-			r.lead = lead
-		}
 		c.Select(append(slices.Clone(cfg.Databases), 0)[0])
 		_, err = c.Call("DUMP", append(slices.Clone(cfg.Prefixes), redisio.SealKey)[0])
 	}
 	if r.hangUp(); public.Code(err) == "NOPERM" {
 		return nil, fmt.Errorf("the way back must also read keys: %w", err)
 	}
-	return r, nil
+	return r, r.readClock(ctx)
 }
 
 func (r *clusterReader) refresh(ctx context.Context, ask func(context.Context) (*admin.Status, error)) error {

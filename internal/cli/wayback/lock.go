@@ -1,6 +1,8 @@
 package wayback
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -82,7 +84,10 @@ func (f *follower) lockHasHeld() (sure bool, _ error) {
 const lockInDoubt = "Redis has restarted, failed over, or had its users or counts changed since it was sealed"
 
 // vouch comes once Redis has every change. It fails unless Redis is sure to have nothing else.
-func (f *follower) vouch() error {
+func (f *follower) vouch(ctx context.Context) error {
+	if err := cmp.Or(f.cluster.readClock(ctx), f.checkClocks(ctx)); err != nil {
+		return err
+	}
 	sure, err := f.lockHasHeld()
 	if err != nil || sure {
 		return err

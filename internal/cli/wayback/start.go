@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"example.com/baton/changes"
 	"example.com/baton/client"
@@ -24,7 +23,7 @@ func (f *follower) takeOver(ctx context.Context) error {
 	if err := f.countDatabases(); err != nil {
 		return err
 	}
-	if err := f.checkClock(); err != nil {
+	if err := f.checkClocks(ctx); err != nil {
 		return err
 	}
 	err := f.readSeal()
@@ -58,16 +57,6 @@ func (f *follower) takeOver(ctx context.Context) error {
 		return err
 	}
 	return f.bindPrefixes()
-}
-
-// checkClock refuses a Redis that would expire keys long before their time. Not every user may ask.
-func (f *follower) checkClock() error {
-	lead, err := f.ledger().ClockLead()
-	if ahead := lead - f.cluster.lead; err == nil && ahead > redisio.MaxClockLead {
-		return fmt.Errorf("the clock of Redis is %s ahead of the cluster's, so keys would expire that much early there: "+
-			"set the clocks right", ahead.Round(time.Second))
-	}
-	return nil
 }
 
 func (f *follower) sealEmpty(ctx context.Context) error {

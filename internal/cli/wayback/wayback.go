@@ -11,6 +11,7 @@
 package wayback
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -143,7 +144,7 @@ func (f *follower) follow(ctx context.Context) error {
 			return err
 		}
 		if f.tally.report(f.Logger, reportEvery); caughtUp {
-			return f.persist(ctx, f.vouch)
+			return f.persist(ctx, func() error { return f.vouch(ctx) })
 		}
 	}
 }
@@ -232,7 +233,7 @@ func standsOf(consumer *changes.Consumer) map[int]uint64 {
 // audit fails if Redis has lost anything, or is no longer ours. It also commits the positions of quiet partitions.
 func (f *follower) audit(ctx context.Context, consumer *changes.Consumer) error {
 	stands := standsOf(consumer)
-	err := f.persist(ctx, f.checkRedis)
+	err := f.persist(ctx, func() error { return cmp.Or(f.checkRedis(), f.checkClocks(ctx)) })
 	if err == nil {
 		err = f.persist(ctx, func() error { return f.requirePlaces(stands) })
 	}
@@ -280,7 +281,7 @@ func (f *follower) reconnect(ctx context.Context) error {
 	if err := f.connect(ctx); err != nil {
 		return err
 	}
-	if err := f.checkRedis(); err != nil {
+	if err := cmp.Or(f.checkRedis(), f.checkClocks(ctx)); err != nil {
 		return err
 	}
 	return f.checkName(ctx)

@@ -193,6 +193,7 @@ func (t *timelineReader) skipProducers() {
 	for range t.counted {
 		t.string()
 		for range t.counted {
+			t.giveUp("a stream with IDMP's ids for dropping repeats")
 			t.string()
 			t.skipLengths(2)
 		}
