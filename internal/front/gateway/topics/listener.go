@@ -219,6 +219,7 @@ func (l *listener) run() {
 		if f.owed = f.owed || refresh; f.link != active {
 			l.leave(p)
 		}
+		f.rewind(refresh)
 		l.mindGrant(f, active.Grant)
 		l.briefStandbys(f)
 		l.mindWatches(f, active.Nowhere(), refresh)
@@ -233,6 +234,7 @@ func (l *listener) run() {
 			active.NoteDemand()
 		case a.Now < f.retryAt:
 			l.task.RunBy(f.retryAt)
+		case f.arrived != nil: // see rewinding
 		case f.owed && !refresh && l.mayRepeat(f):
 			l.repeat(p)
 		case f.tag == 0 || f.owed:
@@ -258,13 +260,14 @@ func (l *listener) ask(p int, to *link.Link) {
 	f := &l.feeds[p]
 	l.brief(to, f)
 	if l.serial++; f.tag == 0 {
-		f.tag = l.serial
+		f.tag, f.unanswered = l.serial, 0
 	}
 	f.link, f.owed, f.terms = to, false, l.termsOf(f)
 	words, ask := []string{"LISTEN.FROM"}, l.serial
-	if len(f.waiting) == 0 && f.watches == 0 {
+	if len(f.waiting) == 0 && f.watches == 0 && !f.rewound {
 		ask = 0 // which spares an idle node the renewal of its leases
 	}
+	f.unanswered, f.rewound = max(f.unanswered, ask), false
 	for _, n := range [...]uint64{uint64(p), f.tag, ask, uint64(f.keys + l.wideKeys), f.branch, uint64(f.place.Record), f.place.Event} {
 		words = append(words, strconv.FormatUint(n, 10))
 	}
@@ -340,7 +343,11 @@ func (l *listener) actOn(from *link.Link, n *pubsub.Notice) (done bool) {
 		if n.Signature != 0 {
 			f.pass = n.Pass()
 		}
-		f.byNode = true
+		if f.byNode = true; n.Ask >= f.unanswered {
+			if f.unanswered = 0; f.arrived != nil {
+				l.task.Post()
+			}
+		}
 		f.answer(n.Ask)
 		l.assure(f, n.Ask)
 	case n.Word == pubsub.Flushed:
@@ -394,7 +401,7 @@ func (l *listener) deliver(f *feed, n *pubsub.Notice) {
 			switch s := member.Holder.Subscriber; {
 			case s == nil:
 				member.Holder.watch.owner.Heard(n)
-			case !member.Holder.stage.hears() || n.Before(s.nextPlace(f)) || !command.AllowsMessage(s.Limits, m):
+			case !member.Holder.stage.hears() || !s.wants(f, n.Place) || !command.AllowsMessage(s.Limits, m):
 			case s.Mailbox.Full():
 				s.Mailbox.Break()
 			default:

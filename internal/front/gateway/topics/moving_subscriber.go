@@ -9,11 +9,19 @@ import (
 // A subscriber moves when it has been sent all that its feeds have heard, so their places are its own. The successor's
 // feeds are shared, and may be anywhere. Each goes back to the newcomer's place if that is earlier, and every
 // subscriber passes over what it has had.
+//
+// Going back takes a new tag, and so gives up the answer that the feed awaits. A crowd arrives faster than a node answers.
+// So newcomers wait for that answer, and the feed then goes back once for all of them. Meanwhile they hear nothing, and it
+// sends no other ask, whose answer might confirm a change of theirs ahead of the messages that they are owed.
 
 // rewinding is what lets a feed go back.
 type rewinding struct {
-	newcomers map[*Subscriber]pubsub.Place // where the next message of each may be
-	reached   pubsub.Place                 // and that of any other subscriber
+	newcomers  map[*Subscriber]pubsub.Place      // where the next message of each may be
+	reached    pubsub.Place                      // and that of any other subscriber
+	arrived    map[*Subscriber]moving.MovedPlace // those for which it has yet to go back
+	earliest   moving.MovedPlace                 // of those
+	rewound    bool                              // it has gone back, and has yet to ask
+	unanswered uint64                            // the last ask under its tag, or 0 once that is answered
 }
 
 // Moved returns what a successor needs to go on with no gap.
@@ -27,7 +35,10 @@ func (s *Subscriber) Moved() (topics []moving.MovedTopic, places []moving.MovedP
 		}
 	}
 	for p := range l.feeds {
-		if f := &l.feeds[p]; sources[f] {
+		f := &l.feeds[p]
+		if moved, waits := f.arrived[s]; waits {
+			places = append(places, moved)
+		} else if sources[f] {
 			place := later(f.place, s.nextPlace(f))
 			places = append(places, moving.MovedPlace{Partition: p, Branch: f.branch, Record: uint64(place.Record), Event: place.Event, Pass: f.pass})
 		}
@@ -40,6 +51,16 @@ func later(a, b pubsub.Place) pubsub.Place {
 		return b
 	}
 	return a
+}
+
+func placeOf(m moving.MovedPlace) pubsub.Place {
+	return pubsub.Place{Record: record.Index(m.Record), Event: m.Event}
+}
+
+// wants reports whether a message at some place of a feed is for the subscriber to hear now.
+func (s *Subscriber) wants(f *feed, at pubsub.Place) bool {
+	_, waits := f.arrived[s]
+	return !waits && !at.Before(s.nextPlace(f))
 }
 
 // nextPlace returns a place before which the subscriber wants nothing of a feed.
@@ -65,15 +86,31 @@ func (s *Subscriber) Resume(m *moving.Moved) (allowed bool) {
 		s.counts[t.Kind]++
 	}
 	for _, moved := range m.Places {
-		f, place := &l.feeds[moved.Partition], pubsub.Place{Record: record.Index(moved.Record), Event: moved.Event}
-		if f.newcomers == nil {
-			f.newcomers = map[*Subscriber]pubsub.Place{}
+		f := &l.feeds[moved.Partition]
+		if f.arrived == nil {
+			f.arrived, f.earliest = map[*Subscriber]moving.MovedPlace{}, moved
 		}
-		f.newcomers[s], f.reached = place, later(f.reached, f.place)
-		if f.place.Record == 0 || place.Before(f.place) {
-			f.branch, f.place, f.pass = moved.Branch, place, moved.Pass
+		if f.arrived[s] = moved; placeOf(moved).Before(placeOf(f.earliest)) {
+			f.earliest = moved
 		}
-		f.tag, f.open = 0, false // its node may be past that place, and did not know of the new topics then
 	}
 	return true
+}
+
+// rewind goes back for those that have arrived, unless an answer is awaited. A refresh, which shows that a link is alive, does not wait.
+func (f *feed) rewind(refresh bool) {
+	if f.arrived == nil || f.tag != 0 && f.unanswered != 0 && !refresh {
+		return
+	}
+	if f.newcomers == nil {
+		f.newcomers = map[*Subscriber]pubsub.Place{}
+	}
+	for s, moved := range f.arrived {
+		f.newcomers[s] = placeOf(moved)
+	}
+	f.arrived, f.reached, f.rewound = nil, later(f.reached, f.place), true
+	if place := placeOf(f.earliest); f.place.Record == 0 || place.Before(f.place) {
+		f.branch, f.place, f.pass = f.earliest.Branch, place, f.earliest.Pass
+	}
+	f.tag, f.open = 0, false // its node may be past that place, and did not know of the new topics then
 }

@@ -33,7 +33,7 @@ func (l *listener) repeat(p int) {
 	}
 	l.brief(f.link, f)
 	l.serial++
-	f.owed = false
+	f.owed, f.unanswered = false, l.serial
 	l.again[i].words = append(l.again[i].words, strconv.Itoa(p), strconv.FormatUint(f.tag, 10), strconv.FormatUint(l.serial, 10))
 }
 
