@@ -161,7 +161,14 @@ func (k *Keeper) freeOldSnapshots() {
 	if k.measure(); !k.readersFillDisk() || k.mayTrim() {
 		return
 	}
-	k.freeReplacedSnapshots(k.Journal.Size() + k.unsnapshotted.Load() - k.free.Load())
+	enough := k.Journal.Size() + k.unsnapshotted.Load()
+	k.freeReplacedSnapshots(enough - k.free.Load())
+	// Until the files are closed, their room counts neither as kept nor as free. Such a measure would stand until the next round.
+	for began := k.Host.Now(); k.Host.Now().Sub(began) < idleInterval; k.Host.Sleep(longestRest) {
+		if free, err := k.space(); err != nil || free >= enough {
+			return
+		}
+	}
 }
 
 func (k *Keeper) freeReplacedSnapshots(lacking int64) {
