@@ -154,8 +154,8 @@ func TestAShipperReloadsAStandbyOnlyForWhatThatLacksNow(t *testing.T) {
 
 func TestAStandbysTailMustFitOnItsDisks(t *testing.T) {
 	const disk = 400 << 20
-	_, f := newScriptedPair(t, 0, nil)
-	f.standby.Nodes[0].DiskFree, f.at[0].TailBytes = disk, disk/2
+	f := newRelay(nil, nil, &admin.Status{Nodes: []admin.Node{{Name: "n"}}, Partitions: []admin.Partition{{Active: "n"}}, Reign: &admin.Reign{Mode: admin.Standby}})
+	f.standby.Nodes[0].DiskFree, f.at[0] = disk, &history.Standing{TailBytes: disk / 2}
 	if !f.tailIsFull() {
 		t.Error("half of a disk may be past the mark")
 	}
