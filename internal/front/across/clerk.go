@@ -64,7 +64,7 @@ func (o *Office) repay(c *partition.Copy, epoch record.Epoch, debt record.Debt) 
 	if debt.IsShared() {
 		c.Loans().Revisit(epoch, func(d *ledger.Desk) { recovered = d.Recovery != debt.Attempt.Recovery })
 	}
-	for _, s := range debt.Shares {
+	send := func(s record.Share) {
 		back := record.Return{Attempt: debt.Attempt, Loan: s.Loan, Commit: debt.Index}
 		if len(s.Changes) > 0 { // only a part needs the list, which may be long
 			back.Changed = changed
@@ -81,6 +81,7 @@ func (o *Office) repay(c *partition.Copy, epoch record.Epoch, debt record.Debt) 
 			}
 		})
 	}
+	o.inPortions(debt.Shares, send)
 }
 
 // inquire asks a loan's home about it, and ends it if it is void.

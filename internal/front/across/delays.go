@@ -6,6 +6,8 @@ package across
 // script undone and run again.
 
 import (
+	"time"
+
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/platform/host"
@@ -16,9 +18,10 @@ import (
 // delay is an operation's part in that.
 type delay struct {
 	mayGoBack bool
-	loanSince host.Instant // when the loan that it has just met began, or 0
-	backFor   string       // why it is handed back, if it is
-	running   func()       // or nil
+	extra     time.Duration // by which its deadline is later (large.go)
+	loanSince host.Instant  // when the loan that it has just met began, or 0
+	backFor   string        // why it is handed back, if it is
+	running   func()        // or nil
 }
 
 // goesBack is called for a verdict of Wait, and reports whether the operation is to be handed back.

@@ -102,7 +102,7 @@ func (r *runner) clearOutput() {
 	}
 }
 
-func (r *runner) deadline() host.Instant { return r.began.Add(partition.Deadline) }
+func (r *runner) deadline() host.Instant { return r.began.Add(partition.Deadline + r.extra) }
 
 // waits has the step called again by until, and reports whether the operation may wait any longer.
 func (r *runner) waits(until host.Instant) bool {

@@ -23,6 +23,9 @@ func (s *Spec) sizeOf(c *Call) int {
 	return len(c.Args) + s.size(c)
 }
 
+// HasOpenSize reports whether its work depends on how much its keys hold, and not only on its arguments.
+func (s *Spec) HasOpenSize() bool { return s.size != nil }
+
 // Turn is what a job has used of an event loop's time. Its zero value is ready.
 type Turn struct{ size int }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/gateway/admit"
@@ -12,6 +13,7 @@ import (
 	"example.com/baton/internal/front/gateway/span"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/platform/host"
 )
 
 // A client's crossings run one at a time if they share a partition, and so do the other commands between them. A long
@@ -28,6 +30,9 @@ const (
 	bundleArgs, bundleBytes = 4 << 10, 1 << 20
 	// maxPlainRun is how many commands on one slot may join in a row. More than that are quicker in their own queues.
 	maxPlainRun = 64
+	// maxOpenSized bounds the members that may each take long, since all run as one job under one timeout. A pipeline's
+	// first bundle has one at most, and each that is answered promptly doubles that.
+	maxOpenSized = 8
 	// sharedWidth is how many partitions a worker's bundles may have together, but each may have leastWidth.
 	sharedWidth, leastWidth = 1024, 16
 )
@@ -40,7 +45,9 @@ type bundle struct {
 
 	args, bytes int
 	plainRun    int
+	openSized   int // members
 	writes      bool
+	sentAt      host.Instant
 
 	// first is the carrier's own command, while that holds them all.
 	first packed
@@ -71,6 +78,8 @@ func (c *client) mayJoin(st *step) bool {
 		return false
 	case !bare && (st.badKeys != "" || st.slot < 0 || b.plainRun == maxPlainRun):
 		return false
+	case !bare && spec.HasOpenSize() && b.openSized >= c.openSizedAllowed():
+		return false
 	case b.args+len(st.args) > bundleArgs || b.bytes+len(st.text) > bundleBytes:
 		return false
 	case c.worker.Now.Sub(c.pipelineSince()) < longPipelineTime && (spec.Write != b.writes || !bare && !c.reaches(st, &b.crossing.Span)):
@@ -78,6 +87,29 @@ func (c *client) mayJoin(st *step) bool {
 	}
 	s, why := c.spanOf(st)
 	return why == "" && !c.account.AnySilent(&s) && c.hasWidthFor(&s)
+}
+
+// proven is how many members of open size a pipeline's bundles have been shown to have the time for.
+type proven struct {
+	pipeline host.Instant
+	members  int
+}
+
+func (c *client) openSizedAllowed() int {
+	if c.hot.proven.pipeline != c.pipelineSince() {
+		return 1
+	}
+	return c.hot.proven.members
+}
+
+// notePace is called when a bundle has been answered whole.
+func (b *bundle) notePace(took time.Duration) {
+	switch c := b.client; {
+	case took >= c.worker.Config.Timeout/4:
+		c.hot.proven = proven{c.pipelineSince(), 1}
+	case b.openSized > 0 && took < c.worker.Period():
+		c.hot.proven = proven{c.pipelineSince(), min(max(2*b.openSized, c.openSizedAllowed()), maxOpenSized)}
+	}
 }
 
 // hasWidthFor reports whether the open bundle may grow by a command's partitions. Wide bundles mostly want some of each
@@ -113,6 +145,8 @@ func (c *client) join(st *step) {
 	if st.spreads() {
 		b.plainRun = 0
 		w.Counts.Crossings.Add(1)
+	} else if st.spec.HasOpenSize() {
+		b.openSized++
 	}
 	w.pool.Heat.Name(s.Slots)
 	b.crossing.Merge(&s)
@@ -136,7 +170,7 @@ func (c *client) sendBundle() {
 }
 
 func (c *client) closeBundle(b *bundle) {
-	c.bundle = nil
+	c.bundle, b.sentAt = nil, c.worker.Now
 	carrier := b.members[0]
 	home := carrier.Kind.Slot()
 	if len(b.members) > 1 {
@@ -189,6 +223,7 @@ func (b *bundle) Answer(reply []byte) {
 	case reply[0] == '-':
 		b.sendAlone()
 	default:
+		b.notePace(c.worker.Now.Sub(b.sentAt))
 		_, replies, _ := resp.CutElement(reply)
 		passage := carrier.Passage
 		for _, r := range b.members {

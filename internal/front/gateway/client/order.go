@@ -52,6 +52,7 @@ type hotSpot struct {
 	crossed host.Instant
 	// resumed is when a pipeline last went on after a blocking pop, and began is that one's pipelineSince.
 	resumed, began host.Instant
+	proven         proven // bundle.go
 }
 
 // pipelineSince is backlogSince, but a blocking pop does not restart it, as it does not restart the client's own timeout.

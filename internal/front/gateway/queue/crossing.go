@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/baton/internal/cluster/partmap"
@@ -23,7 +24,8 @@ type Crossing struct {
 	TakenBack bool // or that has been tried
 	expiring  bool // it has had due fields to expire since it was last taken back
 	crowded   bool // it began in an overload
-	weight    int  // in the window of all, while it counts there
+	began     host.Instant
+	weight    int // in the window of all, while it counts there
 }
 
 // noteExpiring accepts nil.
@@ -48,6 +50,22 @@ func (r *Request) Reprieve(due host.Instant, timeout time.Duration) host.Instant
 		until = min(until, x.Account.Queues[p].AnsweredAt.Add(timeout))
 	}
 	return max(due, until)
+}
+
+// A crossing may take one more timeout for each so many arguments, and for each so many bytes.
+const argsPerTimeout, bytesPerTimeout = 16 << 10, 4 << 20
+
+// allowForSize keeps a large crossing's timeout from running while all its partitions answer.
+func (r *Request) allowForSize() {
+	x, timeouts := r.Crossing, r.Args/argsPerTimeout+len(r.Buf)/bytesPerTimeout
+	a := x.Account
+	if timeouts == 0 || r.Client == nil || x.TakenBack || a.AnySilent(&x.Span) {
+		return
+	}
+	if x.began = cmp.Or(x.began, a.Now); a.Now.Sub(x.began) < time.Duration(timeouts)*a.Nodes.Timeout {
+		r.Due = max(r.Due, a.Now.Add(a.Nodes.Timeout))
+		r.Client.NoteRenewal(r)
+	}
 }
 
 // LeaveInDoubt is given a crossing's request that is given up on, and the empty write that stands for it.

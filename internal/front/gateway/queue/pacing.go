@@ -141,6 +141,7 @@ func (q *Queue) mindCrossings() {
 		if r.window != nil && a.Now.Sub(r.queuedAt) >= probeTime {
 			home.checkLenders(r)
 		}
+		r.allowForSize()
 		if x := r.Crossing; x.TakenBack && x.expiring && r.Number == 0 && r == q.Head {
 			// Its own expiries may be what has slowed the saves, and their time does not count against it.
 			x.TakenBack, x.expiring = false, false
