@@ -118,7 +118,7 @@ func (k *Keeper) Begin(connections int) error {
 		k.briefing = cmp.Or(k.Left[folder].held[Role(folder+trailsName)].addr, k.briefing)
 	}
 	go k.listen()
-	return cmp.Or(k.wire.say(&message{Hello: &hello{Pid: os.Getpid()}}), k.keepTrails())
+	return cmp.Or(k.wire.say(&message{Hello: &hello{Pid: os.Getpid(), Resumes: true}}), k.keepTrails())
 }
 
 func (k *Keeper) listen() {

@@ -68,7 +68,7 @@ func (f *Family) Dial(path string, ports *Ports) (*Predecessor, error) {
 
 func (p *Predecessor) greet(ports *Ports) error {
 	_ = p.own.wire.SetDeadline(time.Now().Add(startTime))
-	if err := p.own.wire.say(&message{Hello: &hello{oldestVersion, latestVersion, os.Getpid()}}); err != nil {
+	if err := p.own.wire.say(&message{Hello: &hello{Oldest: oldestVersion, Latest: latestVersion, Pid: os.Getpid()}}); err != nil {
 		return err
 	}
 	for p.briefing == nil {

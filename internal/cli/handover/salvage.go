@@ -188,6 +188,7 @@ func (k *Keeper) joinOne(g *gateway.Gateway, o orphan) (adopted bool) {
 		r.Replies[command] = []byte("-" + errtext.Unknown + "\r\n")
 	}
 	clear(r.Unanswered)
+	moving.ForgetEarlyReads(r)
 	switch {
 	case gone != nil:
 		go k.part(o.name, o.socket)

@@ -150,7 +150,9 @@ func (s *Store) Collect(retired func()) {
 		case err != nil:
 			return
 		case m.Hello != nil:
-			s.claims.Store(true)
+			if s.claims.Store(true); !m.Hello.Resumes {
+				s.accept(nil)
+			}
 		case m.Retired:
 			s.accept(nil)
 			retired()
@@ -165,7 +167,8 @@ func (s *Store) Collect(retired func()) {
 	}
 }
 
-// accept is given nil once the gateway has retired, since a successor of an earlier release does not replace its settings.
+// accept is given nil if the gateway is of an earlier release, which reads the files and does not tell of them. So it is
+// once it has retired, since its successor may be such.
 func (s *Store) accept(settings []byte) {
 	s.stores.mu.Lock()
 	defer s.stores.mu.Unlock()

@@ -106,7 +106,10 @@ type claimed struct {
 	Granted bool
 }
 
-type hello struct{ Oldest, Latest, Pid int }
+type hello struct {
+	Oldest, Latest, Pid int
+	Resumes             bool `json:",omitempty"` // it would start from the Accepted that its supervisor gives
+}
 
 type port struct {
 	Role Role

@@ -272,6 +272,7 @@ func (r *crashRig) settleWrites(left *trail.Remains) {
 		}
 	}
 	clear(left.Unanswered)
+	moving.ForgetEarlyReads(left)
 }
 
 // mortalKeeper kills its gateway once the trail has changed so many times, or been broken for so many moments. That

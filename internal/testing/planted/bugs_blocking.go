@@ -38,7 +38,7 @@ var _ = area([]bug{
 		edits: []edit{{"front/gateway/client/dispatch.go", "case c.gone, c.trailing.ends:", "case c.gone:"}},
 	},
 	{
-		name: "inherited-element-is-not-owed", test: "front/gateway.TestAPopOutlivesACrashWhateverFollowsIt", odds: unseen,
+		name: "inherited-element-is-not-owed", test: "front/gateway.TestAPipelineGetsTheSameRepliesWhereverItsGatewaysCrash", odds: unseen,
 		edits: []edit{{"front/gateway/client/trailing.go", "\t\tc.oweAgain(reply)\n", ""}},
 	},
 	{
