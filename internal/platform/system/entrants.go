@@ -109,7 +109,7 @@ func (l *Listener) Greeting() (goesOn func() bool) {
 
 // queued counts the connections that are about to be entrants, if the port lets them do without TLS.
 func (l *Listener) queued() int {
-	if l.arrivals == nil || len(l.handshakes) == cap(l.handshakes) { // then they wait for strangers
+	if l.arrivals == nil || l.stalled.Load() || len(l.handshakes) == cap(l.handshakes) { // then they wait for strangers
 		return 0
 	}
 	return l.arrivals.count()

@@ -30,6 +30,8 @@ type Listener struct {
 	stop     context.CancelFunc
 
 	handshakes chan struct{} // has an element for each that is under way
+	undecided  atomic.Int64  // the connections that may do without TLS, and have neither a handshake nor been delivered
+	stalled    atomic.Bool   // it is waiting for those
 	entrants   entrants
 	entered    atomic.Int64 // counts all that there have been
 }
@@ -116,23 +118,51 @@ func (l *Listener) run(p Port) {
 			l.deliver(c)
 			continue
 		}
-		l.handshakes <- struct{}{}
 		c.entrant, c.lasting = l.entrants.newEntrant(c.tcp), p.Lasting
+		l.awaitRoom(int(c.entrant.fd))
 		c.entrant.setListed(p.Plaintext)
 		if l.entered.Add(1); l.arrivals != nil {
 			l.arrivals.taken.Add(-1)
 		}
+		if p.Plaintext {
+			l.undecided.Add(1)
+			<-l.handshakes
+		}
 		greeting.Go(func() {
+			if p.Plaintext && !l.decide(c) {
+				return
+			}
 			defer func() { <-l.handshakes }()
-			if p.Plaintext && !l.greeter.beginsTLS(c) {
-				l.deliver(c)
-			} else if err := l.greeter.greet(l.open, c); err == nil {
+			if err := l.greeter.greet(l.open, c); err == nil {
 				l.deliver(c)
 			} else {
 				c.entrant.setListed(false)
 			}
 		})
 	}
+}
+
+// awaitRoom takes a handshake's place for a new connection. The undecided ones are mostly idle clients, so they count as
+// handshakes only while descriptors are short. The kernel gives out the lowest that is free, so the new one shows that.
+func (l *Listener) awaitRoom(fd int) {
+	for l.undecided.Load() >= int64(max(cap(l.handshakes)-len(l.handshakes), 1)) && fd >= MaxClients(0) {
+		l.stalled.Store(true)
+		time.Sleep(acceptPause)
+	}
+	l.stalled.Store(false)
+	l.handshakes <- struct{}{}
+}
+
+// decide delivers a connection that begins no TLS. For one that does, it takes a handshake's place.
+func (l *Listener) decide(c *conn) (secure bool) {
+	defer l.undecided.Add(-1)
+	if !l.greeter.beginsTLS(c) {
+		l.deliver(c)
+		return false
+	}
+	c.entrant.setListed(false) // it may wait for strangers
+	l.handshakes <- struct{}{}
+	return true
 }
 
 func (l *Listener) deliver(c *conn) {
