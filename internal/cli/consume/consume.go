@@ -38,7 +38,10 @@ const (
 	maxMembers     = 64
 	maxIDBytes     = 64      // of a member
 	readAheadBytes = 4 << 20 // for each member
-	joinTimeout    = 4 * time.Second
+	// A join has joinTimeout, and as long as joinDials take. It needs about 21 round trips, and a dial at least one.
+	joinTimeout, joinDials = 4 * time.Second, 24
+	// moreLinks is how many a member has besides one to each node: three for the map, and one for its name.
+	moreLinks = 4
 	// reconnectTime is how long a member outlives its connection.
 	reconnectTime = time.Second
 	// releaseTime is how long it does so for a successor, which learns from the client's next call what to acknowledge.
@@ -52,8 +55,9 @@ type Service struct {
 	// HasSuccessor says that connections which close are going to another gateway.
 	HasSuccessor atomic.Bool
 
-	nodeTLS func() *tls.Config
-	log     *slog.Logger
+	nodeTLS     func() *tls.Config
+	log         *slog.Logger
+	joinTimeout time.Duration
 
 	mu      sync.Mutex
 	members map[string]*member // by id
@@ -63,7 +67,7 @@ type Service struct {
 
 // New returns a Service that reaches the nodes with what nodeTLS returns, which may be nil.
 func New(nodeTLS func() *tls.Config, log *slog.Logger) *Service {
-	return &Service{nodeTLS: nodeTLS, log: log, members: map[string]*member{}}
+	return &Service{nodeTLS: nodeTLS, log: log, joinTimeout: joinTimeout, members: map[string]*member{}}
 }
 
 // Close has every member commit what was acknowledged, and leave.
@@ -114,7 +118,7 @@ func (s *Service) dismiss(match func(*member) bool) {
 	for _, m := range slices.Collect(maps.Values(s.members)) {
 		if match(m) {
 			delete(s.members, m.id)
-			s.leaving.Go(m.consumer.Close)
+			s.leaving.Go(m.close)
 		}
 	}
 }
@@ -240,7 +244,19 @@ func (c *connection) join(r *request, call base.ConsumeCall) (*member, error) {
 	// share a connection, so one that only comes back dismisses nobody, or they would do that to each other for ever.
 	c.dismiss(func(m *member) bool { return m.usedBy == c && m.name == r.config.Name && r.member == "" })
 	// A pool may keep a connection for ever. A client that was only slow rejoins.
-	c.dismiss(func(m *member) bool { return c.full() && time.Now().After(m.stallsAt) })
+	giveBack := call.Borrow(len(call.Nodes) + moreLinks)
+	c.dismiss(func(m *member) bool { return (c.full() || giveBack == nil) && time.Now().After(m.stallsAt) })
+	if giveBack == nil {
+		return nil, errors.New("the gateway's limit on open files leaves no room for another consumer")
+	}
+	m, err := c.follow(r, call, giveBack)
+	if err != nil {
+		giveBack()
+	}
+	return m, err
+}
+
+func (c *connection) follow(r *request, call base.ConsumeCall, giveBack func()) (*member, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.full() {
@@ -252,7 +268,7 @@ func (c *connection) join(r *request, call base.ConsumeCall) (*member, error) {
 	if call.Password != "" {
 		cfg.User, cfg.Password = call.User, call.Password
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, joinTimeout)
+	ctx, cancel := context.WithTimeout(c.ctx, c.joinTimeout+joinDials*call.DialTime())
 	defer cancel()
 	c.joining++
 	c.mu.Unlock()
@@ -267,7 +283,7 @@ func (c *connection) join(r *request, call base.ConsumeCall) (*member, error) {
 		c.leaving.Go(consumer.Close)
 		return nil, c.ctx.Err()
 	}
-	m := &member{id: rand.Text(), user: call.User, password: call.Password, name: cfg.Name, access: by, consumer: consumer, usedBy: c, rejoined: r.member != ""}
+	m := &member{id: rand.Text(), user: call.User, password: call.Password, name: cfg.Name, access: by, consumer: consumer, giveBack: giveBack, usedBy: c, rejoined: r.member != ""}
 	c.members[m.id], m.stallsAt = m, r.stallsAt()
 	return m, nil
 }

@@ -27,6 +27,7 @@ type reader struct {
 	user     string
 	password string
 	grant    auth.Grant
+	dialTime time.Duration
 	cursor   string
 	tokens   map[uint64]bool
 }
@@ -63,7 +64,8 @@ func (r *reader) call(words string) (cursor, lines string, refused error) {
 		r.mostHeld, out.Buf = max(r.mostHeld, len(out.Buf)), nil
 		return true
 	}
-	r.conn.Consume(base.ConsumeCall{Args: bytes.Fields([]byte("CHANGES.CONSUME " + words)), User: r.user, Password: r.password, Grant: r.grant, Nodes: r.cluster.Addrs(), Flush: flush}, &out)
+	r.conn.Consume(base.ConsumeCall{Args: bytes.Fields([]byte("CHANGES.CONSUME " + words)), User: r.user, Password: r.password, Grant: r.grant, Nodes: r.cluster.Addrs(), Flush: flush,
+		DialTime: func() time.Duration { return r.dialTime }, Borrow: func(int) func() { return func() {} }}, &out)
 	flush()
 	in := client.NewReader(&sent, "gateway")
 	if refused := in.Refusal(); refused != nil {

@@ -28,6 +28,7 @@ type member struct {
 	password       string
 	access         access
 	consumer       *changes.Consumer
+	giveBack       func()      // its descriptors
 	usedBy         *connection // the Service's mutex guards it
 	stallsAt       time.Time   // and this
 
@@ -78,6 +79,11 @@ func (m *member) next(ctx context.Context, number uint64, r *request) (batch, er
 	return m.last, nil
 }
 
+func (m *member) close() {
+	m.consumer.Close()
+	m.giveBack()
+}
+
 // handOver acknowledges the batch with this number, if that is the last, and leaves its seat to its successor.
 func (m *member) handOver(number uint64) changes.Seat {
 	m.mu.Lock()
@@ -85,6 +91,7 @@ func (m *member) handOver(number uint64) changes.Seat {
 	if number == m.last.number {
 		m.consumer.Acknowledge(m.last.events...)
 	}
+	defer m.giveBack()
 	return m.consumer.HandOver()
 }
 

@@ -50,6 +50,8 @@ type Roster[C member] struct {
 
 	mu        rank.Mutex[rank.Connections]
 	held      int
+	lent      int // descriptors
+	lentSeats int // as many of those as were not spare
 	seated    map[uint64]C
 	strangers list.List // of C, oldest first
 	peers     int
@@ -64,6 +66,18 @@ func (r *Roster[C]) Hold(more int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.held += more
+}
+
+// Lend sets more descriptors aside for another use, or fewer. Those beyond the spare ones each need a free seat.
+// It also returns how many seats that comes to in all.
+func (r *Roster[C]) Lend(more, spare int) (lent bool, seats int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if seats = max(r.lent+more-spare, 0); seats > r.lentSeats && seats-r.lentSeats > r.free() {
+		return false, seats
+	}
+	r.lent, r.lentSeats = r.lent+more, seats
+	return true, seats
 }
 
 // Shut has the roster take only peers from now on.
@@ -101,7 +115,11 @@ func (r *Roster[C]) Seat(c C, id uint64, kind Kind) (room bool, ousted C) {
 	return true, ousted
 }
 
-func (r *Roster[C]) full() bool { return int64(len(r.seated)-r.peers+r.held) >= r.limit.Load() }
+func (r *Roster[C]) free() int {
+	return int(r.limit.Load()) - (len(r.seated) - r.peers + r.held + r.lentSeats)
+}
+
+func (r *Roster[C]) full() bool { return r.free() <= 0 }
 
 // TurnAway closes a connection for which there was no room. It blocks briefly.
 func (r *Roster[C]) TurnAway(c host.Conn) {

@@ -46,7 +46,8 @@ func TestAFeedGoesOnWhileSubscribersKeepArriving(t *testing.T) {
 		}
 	}
 	subs[0].SetTimeout(ms)
-	for subs[0].next().String() != `*[$"subscribe" $"{news}:late" :2]` {
+	for confirmed := false; !confirmed; {
+		confirmed = subs[0].next().String() == `*[$"subscribe" $"{news}:late" :2]`
 	}
 	subs[1].SetTimeout(ms)
 	hears(subs[1], crowd/2)

@@ -23,7 +23,7 @@ func MaxClients(workers int) int {
 
 func keptDescriptors() int { return min(max(DescriptorLimit()/6, 256), 8192) }
 
-// ClientDescriptors is MaxClients, and a quarter of what is kept for the files that clients read.
+// ClientDescriptors is MaxClients, and a quarter of what is kept for what clients have it open: files, or links of their own.
 func ClientDescriptors(workers int) int { return MaxClients(workers) + keptDescriptors()/4 }
 
 // MaxStrangers is how many connections one port may hold for callers that have not yet shown who they are.

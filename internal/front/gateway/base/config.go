@@ -30,6 +30,10 @@ type ConsumeCall struct {
 	Users          auth.Users // all of the gateway's
 	Cluster        string     // its id
 	Nodes          []string
+	// DialTime returns how long it takes to connect to a node, or 0 if that is not known.
+	DialTime func() time.Duration
+	// Borrow sets descriptors aside until giveBack is called. That is nil if there are too few.
+	Borrow func(descriptors int) (giveBack func())
 	// Flush sends the reply so far, and empties its buffer. It blocks, and reports whether the client is still there.
 	Flush func() bool
 }
@@ -73,6 +77,8 @@ type Config struct {
 	Relatives moving.Relatives
 
 	Workers, MaxConnections int
+	// SpareDescriptors is how many the consumers may have beside MaxConnections. Each further one takes a connection's place.
+	SpareDescriptors int
 	// Timeout is how long a command waits for its partition.
 	Timeout time.Duration
 	// UserTimeouts has longer ones, by user. They lapse when the gateway is drained.

@@ -24,6 +24,7 @@ func (c *client) consume(st *step) {
 		c.consumer = w.Config.NewConsumer()
 	}
 	call := base.ConsumeCall{User: c.account.Nodes.User, Password: c.account.Nodes.Password, Grant: c.state.Grant, Users: w.Config.Users(), Cluster: w.Hall.Cluster.ID(), Nodes: w.Hall.Cluster.Addrs()}
+	call.DialTime, call.Borrow = w.Hall.Cluster.DialTime, w.Hall.borrow
 	for _, arg := range st.args {
 		call.Args = append(call.Args, bytes.Clone(arg))
 	}
@@ -42,6 +43,18 @@ func (c *client) consume(st *step) {
 			}
 		})
 	})
+}
+
+func (g *Hall) borrow(descriptors int) (giveBack func()) {
+	lent, seats := g.Roster.Lend(descriptors, g.Config.SpareDescriptors)
+	if seats > 0 && g.saidShort.CompareAndSwap(false, true) {
+		g.Config.Log.Warn("the limit on open files leaves CHANGES.CONSUME only what other clients do not use; raise it with ulimit -n or LimitNOFILE",
+			"files_for_each", descriptors)
+	}
+	if !lent {
+		return nil
+	}
+	return func() { g.Roster.Lend(-descriptors, g.Config.SpareDescriptors) }
 }
 
 // sendPart is for another thread. It waits until the client has been sent all its earlier output.

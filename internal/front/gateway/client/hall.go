@@ -25,16 +25,17 @@ type Hall struct {
 	Doors   pubsub.Doors
 	Workers []*Worker
 
-	Cluster  link.Cluster
-	Scripts  *script.Cache
-	guard    auth.Guard
-	Roster   conn.Roster[*client]
-	budget   budget
-	uploads  *allowance.Allowance
-	Office   pubsub.Office
-	Accepted atomic.Uint64
-	LastID   atomic.Uint64 // of a connection
-	blocked  atomic.Int64  // clients in a blocking pop
+	Cluster   link.Cluster
+	Scripts   *script.Cache
+	guard     auth.Guard
+	Roster    conn.Roster[*client]
+	saidShort atomic.Bool // it has logged that consumers take seats
+	budget    budget
+	uploads   *allowance.Allowance
+	Office    pubsub.Office
+	Accepted  atomic.Uint64
+	LastID    atomic.Uint64 // of a connection
+	blocked   atomic.Int64  // clients in a blocking pop
 
 	unconfirmed pubsub.Unconfirmed
 	relatives   atomic.Int32 // how many Config.Relatives there are

@@ -29,6 +29,8 @@ type Cluster struct {
 	pin *public.Pin
 	// refused has the addresses that last led to another cluster.
 	refused map[string]refusal
+	// dialTimes has how long the last dial of each address took, unless it failed.
+	dialTimes map[string]time.Duration
 }
 
 type refusal struct {
@@ -40,6 +42,7 @@ type refusal struct {
 func (o *Cluster) Start(seeds, peers []string, wanted string) {
 	o.wanted = wanted
 	o.pin, o.refused = public.NewPin(seeds...), map[string]refusal{}
+	o.dialTimes = map[string]time.Duration{}
 	o.pin.SetPeers(peers...)
 }
 
@@ -59,6 +62,30 @@ func (o *Cluster) ID() (id string) {
 func (o *Cluster) Addrs() (addrs []string) {
 	o.with(func(p *public.Pin) { addrs = p.Addrs() })
 	return addrs
+}
+
+func (o *Cluster) noteDial(addr string, took time.Duration, err error) {
+	o.with(func(*public.Pin) {
+		if o.dialTimes[addr] = took; err != nil {
+			delete(o.dialTimes, addr)
+		}
+	})
+}
+
+// DialTime returns the median of the nodes', which one lost packet does not move, or 0 if none has been reached.
+func (o *Cluster) DialTime() time.Duration {
+	var times []time.Duration
+	o.with(func(p *public.Pin) {
+		for addr, took := range o.dialTimes {
+			if p.Knows(addr) {
+				times = append(times, took)
+			}
+		}
+	})
+	if slices.Sort(times); len(times) == 0 {
+		return 0
+	}
+	return times[(len(times)-1)/2]
 }
 
 func (o *Cluster) knows(addr string) (known bool) {

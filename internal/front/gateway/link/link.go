@@ -138,6 +138,7 @@ func (l *Link) dial() {
 }
 
 func (l *Link) greet(conn host.Conn, err error, began host.Instant) {
+	l.Nodes.board.Cluster.noteDial(l.Addr, l.Nodes.Now.Sub(began), err)
 	if l.dialing = false; err == nil {
 		l.Socket, err = l.task.Attach(conn)
 	}
