@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -87,14 +88,55 @@ func TestNoSuccessorTakesTheRestOfASkippedRequestForCommands(t *testing.T) {
 	w := newKeptWorld(t)
 	request := encode("SET", "a", canaries(resp.MaxValueBytes))
 	c := w.dial().says("INCR a", ":1").raw(request[:1000]).expect(tooLarge)
-	successor, k := new(taker), w.config.Keeper.(*keeper)
+	successor := new(taker)
 	w.SetSuccessor(successor)
 	for range w.Invitations() {
 		break
 	}
-	if w.pass(100 * ms); len(successor.taken) > 0 || k.Remains(0, k.read, k.written) != nil {
-		t.Fatal("the connection can go on elsewhere in the middle of a request")
+	if w.pass(100 * ms); len(successor.taken) > 0 {
+		t.Fatal("the connection has moved in the middle of a request")
 	}
 	w.SetSuccessor(nil)
-	c.raw(request[1000:]).says("INCR a", ":2").crash().says("INCR a", ":3")
+	c.crash().raw(request[1000:]).says("INCR a", ":2", "EXISTS {a}canary", ":0")
+}
+
+// A client reads nothing until it has sent all, so the element would go with the connection.
+func TestACrashInASkippedRequestLosesNoElement(t *testing.T) {
+	for name, form := range map[string]struct{ before, after, replies []string }{
+		"alone":            {replies: []string{tooLarge}},
+		"in a transaction": {[]string{"MULTI"}, []string{"EXEC"}, []string{"+OK", tooLarge, "-EXECABORT…"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newKeptWorld(t)
+			request := encode("SET", "a", canaries(resp.MaxValueBytes))
+			c := w.dial().says("RPUSH q job next", ":2").send("LPOP q").send(form.before...).raw(request[:2<<20])
+			c.expect(`$"job"`).expect(form.replies[:len(form.before)+1]...) // since a simulated successor gets a new socket
+			c.crash().raw(request[2<<20:]).send(form.after...).send("LPOP q")
+			c.expect(form.replies[len(form.before)+1:]...).expect(`$"next"`).says("EXISTS {a}canary", ":0")
+		})
+	}
+}
+
+func TestAConnectionThatHasMovedMayHaveWritten(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	machine := w.NewMachine("next")
+	next := must(gateway.Start(machine.Boot(), w.config, nil, nil))
+	c := w.dial().says("SET {a}page "+strings.Repeat("v", 1<<20), "+OK", "INCR a", ":1")
+	w.pass(100 * ms)
+	c.goesOnAt(next, machine, w.giveAway()).send("GET {a}page")
+	w.pass(65 * time.Second)
+	c.expect(`$"vvv…`)
+}
+
+func TestWritersThatNeverReadDoNotKeepAGatewaysMemoryFromOthers(t *testing.T) {
+	w := newWorld(t, gateway.Config{BufferBytes: 8 << 20})
+	w.ShortIO = 0
+	w.dial().says("SET small "+strings.Repeat("v", 900), "+OK", "SET large "+strings.Repeat("v", 2<<20), "+OK")
+	for range 20 {
+		c := w.dial().says("INCR a", ":…")
+		w.pass(10 * ms)
+		c.send(slices.Repeat([]string{"GET small"}, 2000)...)
+	}
+	w.pass(150 * time.Second) // the first to be closed make room for more commands of the others, whose minute then begins again
+	w.dial().says("GET large", `$"vvv…`)
 }

@@ -357,9 +357,7 @@ func (c *client) finish() {
 	if c.moveIfQuiet(); c.Closed() {
 		return
 	}
-	if !c.Parser.Skipping() || c.Cutoff.On() { // no trail may begin in the middle of a request
-		c.advanceTrail()
-	}
+	c.advanceTrail()
 	c.mindUpload(now)
 	if c.stalled {
 		c.noteBacklog()

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/conn"
 	"example.com/baton/internal/front/gateway/queue"
 	"example.com/baton/internal/platform/host"
@@ -26,6 +27,9 @@ func (c *client) refuseUnfinished() (refused bool) {
 }
 
 func (c *client) beginCutoff() {
+	if c.Parser.Skipping() { // a trail's refusals begin between two commands
+		c.trailing.trail.Break()
+	}
 	c.trailing.trail.Refuse(c.Socket.Buffered())
 	c.leaveShortWay()
 	c.Cutoff.Begin()
@@ -51,20 +55,26 @@ func (c *client) skip(args [][]byte) {
 
 // refuseUnkept answers a request that is to be skipped, or reports false if it has to wait.
 func (c *client) refuseUnkept(standIn [][]byte) (refused bool) {
-	switch {
-	case c.Cutoff.On():
+	if c.Cutoff.On() {
 		c.logSkipped()
 		c.skip(standIn)
-	case c.guardsElements() || c.repeats() && !c.quiet(): // it breaks the trail
-		c.awaitQuiet()
-		return false
-	default:
-		c.sendBundle()
-		start := len(c.out.Buf)
-		c.reject(standIn, conn.ErrTooLarge)
-		c.keepInOrder(start)
-		c.state.Tracking.Asked, c.upload.due = false, 0
+		return true
 	}
+	// A successor refuses it too. But a trail cannot tell of what these do to the connection.
+	if command.Is(standIn[0], "watch") || command.Is(standIn[0], "exec") || c.state.Leaves(standIn) {
+		if c.guardsElements() || c.repeats() && !c.quiet() {
+			c.awaitQuiet()
+			return false
+		}
+		c.leaveTrail()
+	}
+	c.sendBundle()
+	start := len(c.out.Buf)
+	if c.spoil(standIn, conn.ErrTooLarge); c.multi.Begun() {
+		c.trailing.step.NoteReply(c.out.Buf[start:])
+	}
+	c.keepInOrder(start)
+	c.state.Tracking.Asked, c.upload.due = false, 0
 	return true
 }
 

@@ -198,6 +198,7 @@ func (g *Hall) Adopt(conn host.Conn, m *moving.Moved) {
 	admitted := c.state.Become(m.Client, g.Config.Users())
 	c.desk.password, c.out.Proto = g.LoginOf(m.Client.User, m.Client.Password).Password, m.Client.Proto
 	c.doubts, c.waited, c.failed, c.move.popWaited = m.Doubts, m.Waited, m.Failed, m.PopWaited
+	c.hasWritten = true // for all that a trail or an older gateway can tell
 	seated := g.seat(c, conn, true, func() {
 		c.trailing.trail = m.Trail
 		if c.attach(conn); c.Socket == nil {

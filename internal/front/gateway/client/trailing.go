@@ -394,6 +394,7 @@ func (c *client) advanceTrail() {
 	case c.Cutoff.On():
 		c.logSkipped()
 	case t == nil || c.out.Unsent() > 0:
+	case c.Parser.Skipping(): // a successor must have that request from its start
 	case t.Whole() && c.repeats(): // it must keep what it has inherited
 	case c.head != nil:
 		if step := c.head.Step; t.Whole() && step.Opens {

@@ -146,16 +146,23 @@ func (c *client) cutOff() {
 	}
 }
 
-// unreadDeadline is when to give up on a client that is not reading its replies. One that has written could send that
-// again, and so has no limit, unless it is stuck in sending a pipeline, and so would never come to read. The time does not run while
-// a pipeline is still arriving.
+// unreadDeadline is when to give up on a client that is not reading its replies, or to look again. The time does not run
+// while a pipeline is still arriving.
+//
+// One that is owed the reply to a write has no limit, unless it is stuck in sending, and so would never come to read. One
+// that has written earlier could send that again, so it is closed only if others may need its memory.
 func (c *client) unreadDeadline() host.Instant {
-	due := c.WroteAt.Add(stallTime)
+	due, b := c.WroteAt.Add(stallTime), &c.worker.Hall.budget
 	if !c.Closing() && c.consumer == nil && !c.state.Subscribed {
 		due = max(due, c.HeardAt.Add(stallTime))
 	}
-	if c.worker.Now < due || !c.hasWritten || c.Socket.Arriving() || c.leaving() || c.consumer != nil || c.state.Subscribed {
+	switch {
+	case c.worker.Now < due || !c.hasWritten || c.Socket.Arriving() || c.leaving() || c.consumer != nil || c.state.Subscribed:
+		return due
+	case c.writeBytes > 0 || c.Socket.Owes() || c.charged == 0:
+		return host.Never
+	case b.used() > b.limit/4:
 		return due
 	}
-	return host.Never
+	return c.worker.Now.Add(time.Second)
 }
