@@ -17,6 +17,8 @@ const (
 	stepTime = 5 * time.Second
 	// inStep is how far it may be from its peers' clocks before it takes their time, if it can.
 	inStep = 10 * time.Millisecond
+	// mostAsked is how many nodes must be without a time, in a large cluster, before it is taken to have stopped.
+	mostAsked = 9
 )
 
 // Clock is the cluster's steady clock, by which deadlines and records are kept.
@@ -243,10 +245,11 @@ func (a *Agent) setClock(now host.Instant) {
 	case len(r.clocks) > 0:
 		a.startClock(median(r.clocks), r.running, now)
 	case !a.mayStartClock(&r, enough, now):
-		a.askForTime(now)
+		a.askForTime(enough, now)
 	default:
 		if start := r.start(wall, m.SkewMs, step); start-(wall+skew) > step {
 			a.correctSkew(start - wall)
+			a.askForTime(enough, now) // a controller that has the time will correct nothing
 		} else {
 			a.startClock(start, r.resuming, now)
 		}
@@ -270,15 +273,17 @@ func (a *Agent) mayStartClock(r *readings, enough bool, now host.Instant) bool {
 	waited := now.Sub(c.waited)
 	// Of two that differ, either may be the wrong one. While a third node is up, it may have started by a better median.
 	tied := !r.agreed(a.Timing.ClockStep) && nodesUp(m) > len(r.walls)
-	if enough || !tied && (m.Copies == 1 || len(r.walls) > 1) && waited > a.Timing.ClockWait {
+	// Nodes that share partitions may have restarted together, while most of the cluster has kept the time.
+	widely := len(r.walls) >= min(len(m.Nodes)/2+1, mostAsked)
+	if enough && (widely || waited > a.Timing.ClockWait) || !tied && (m.Copies == 1 || len(r.walls) > 1) && waited > a.Timing.ClockWait {
 		return m.Live(a.self)
 	}
 	return false
 }
 
-// askForTime watches two more nodes until the next map, if this one shares partitions with too few.
-func (a *Agent) askForTime(now host.Instant) {
-	if m := a.view(); !m.Live(a.self) || m.Copies >= 3 && now.Sub(a.Clock.waited) <= a.Timing.Silence/2 {
+// askForTime watches two more nodes until the next map. It first gives those that share its partitions time to be heard.
+func (a *Agent) askForTime(heardEnough bool, now host.Instant) {
+	if m := a.view(); !m.Live(a.self) || !heardEnough && m.Copies >= 3 && now.Sub(a.Clock.waited) <= a.Timing.Silence/2 {
 		return
 	}
 	nodes, asked := a.view().Nodes, 0
