@@ -37,6 +37,15 @@ With 512 idle connections a kill takes 70 to 90 ms. Growing the table of descrip
 So it hides the kill, and costs nothing that shows without pipelines, but 19% with them. The aim was a tenth, so it was off by default, but for [connections that pop](bugs/a-gateways-crash-lost-popped-elements.md). It is now on, since [Celery lost tasks without it](bugs/celery-ran-a-task-twice-at-a-gateways-crash.md).
 A likely cause is that a busy connection goes round all of its rings, at the cost of page faults and cache misses. The rings now start at 16 and 4 KiB, and double as needed. That has not been measured.
 
+When it became the default, `redis-benchmark -t set,get -c 64` ran through one worker, on four cores of a busy machine. These are the gateway's µs of processor time for a command, in three rounds by turns:
+
+| | Plain | Hiding crashes |
+|---|---|---|
+| One command at a time | 10.3, 7.8, 9.8 | 10.7, 8.8, 11.6 |
+| Pipelines of 16 | 1.49, 1.33, 1.35 | 1.89, 1.93, 1.81 |
+| One at a time, with TLS | 12.7, 14.9, 14.6 | 13.0, 17.1, 13.9 |
+| Pipelines of 16, with TLS | 1.59, 1.62, 1.56 | 2.27, 1.97, 2.04 |
+
 ## Trails across releases
 
 The gateway after a crash could not read the trails of another release, so a crash between installing a program and reloading lost elements.

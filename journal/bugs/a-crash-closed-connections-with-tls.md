@@ -16,6 +16,6 @@ Nodes, and gateways with no supervisor, use `crypto/tls` as before.
 
 **Tests.** `TestAConnectionWithTLSOutlivesCrashesAndLosesNoElement` fails with v0.5.0. `TestAStreamLosesAndRepeatsNothingWhereverItsProcessIsKilled` runs against `crypto/tls`'s client. A run with OpenSSL's client went through a crash with each of the three suites, with padding, and with updates of the keys before and after.
 
-**Cost.** Baton has its own code for TLS records, and the supervisor's memory holds the keys of open connections. A connection takes up to 100 KiB more. Its speed was not measured.
+**Cost.** Baton has its own code for TLS records, and the supervisor's memory holds the keys of open connections. A connection takes up to 100 KiB more. With TLS, hiding crashes [costs about as much time](../gateway-crashes.md#measured) as without.
 
 **What is left.** A crash still closes a connection with TLS 1.2, whose keys and records are different. It is not impossible, but was not built. A handover still moves no connection with TLS.

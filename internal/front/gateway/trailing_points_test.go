@@ -97,6 +97,7 @@ func newCrashRig(t *testing.T, level format.Level, seed int) *crashRig {
 	beside := w.NewMachine("beside").Boot()
 	must(gateway.Start(beside, w.config, must(beside.Listen("beside:1")), nil))
 	r.other, w.config.KeepsAll = w.dialFrom(w.clients, "beside:1"), seed%4 != 3
+	w.config.Crossings = level > format.Oldest || seed%2 == 1 // without them, reads are spread
 	for p, status := range w.settle().Partitions {
 		r.nodes[uint64(p)] = w.dialFrom(w.clients, status.Active+":7000")
 	}

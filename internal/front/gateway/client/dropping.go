@@ -83,7 +83,6 @@ func (c *client) dropReplies() {
 	}
 	for r := c.head; r != nil; r = r.Next {
 		if r.LongBytes > 0 {
-			delete(c.trailing.unlogged, r)
 			rest := append(c.dropFromTrail(r.Step.Input, r.Writes()), r.Buf[r.LongBytes:]...)
 			r.Buf, r.LongBytes, c.heldBytes = rest, 0, c.heldBytes-len(r.Buf)+len(rest)
 		}

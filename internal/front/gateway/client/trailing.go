@@ -34,8 +34,6 @@ type trailing struct {
 	replies map[uint64][]byte
 	// mailed are the writes that it had no reply to only because of their messages (trailing_mail.go).
 	mailed map[uint64]trail.Mailed
-	// unlogged has the lengths of the replies that logAnswer has put off.
-	unlogged map[*queue.Request]int
 	// inherited is where the input that a predecessor had read ends.
 	inherited uint64
 	// blockedMs says when its blocking pops began, by their places in the input.
@@ -290,44 +288,11 @@ func (c *client) logOwnReply(reply []byte) {
 }
 
 // logAnswer is given a request's reply, which is nil for a try of a pop that is to wait again.
-//
-// A read may be answered while one of several slots before it still lacks a part. A successor would run that one again,
-// and the later reply would then be the older. So it is logged only with that one's. No write starts meanwhile.
 func (c *client) logAnswer(r *queue.Request, reply []byte) {
-	switch t := &c.trailing; {
-	case r.Pop != nil && reply == nil:
-		if t.trail.Whole() {
-			t.trail.Numbered(r.Step.Input, trail.Number{})
-		}
-	case c.gathers > 0 && r.Verb != once.Write && t.trail.Whole() && c.followsGather(r):
-		if t.unlogged == nil {
-			t.unlogged = map[*queue.Request]int{}
-		}
-		t.unlogged[r] = len(reply)
-	default:
-		if c.logReply(r.Step, reply); r.Gather != nil {
-			c.logReadsBehind(r)
-		}
-	}
-}
-
-// followsGather reports whether a command in parts is unanswered before a request.
-func (c *client) followsGather(r *queue.Request) bool {
-	for before := c.head; before != r; before = before.Next {
-		if before.Gather != nil && !before.Done {
-			return true
-		}
-	}
-	return false
-}
-
-// logReadsBehind logs the replies that were put off for a command in parts, up to the next that is unanswered.
-func (c *client) logReadsBehind(whole *queue.Request) {
-	for r := whole.Next; r != nil && len(c.trailing.unlogged) > 0 && (r.Gather == nil || r.Done); r = r.Next {
-		if bytes, putOff := c.trailing.unlogged[r]; putOff {
-			delete(c.trailing.unlogged, r)
-			c.logReply(r.Step, r.Buf[:bytes])
-		}
+	if r.Pop == nil || reply != nil {
+		c.logReply(r.Step, reply)
+	} else if t := c.trailing.trail; t.Whole() {
+		t.Numbered(r.Step.Input, trail.Number{})
 	}
 }
 
