@@ -15,7 +15,11 @@ import (
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/front/gateway/base"
+	"example.com/baton/internal/front/gateway/moving"
+	"example.com/baton/internal/front/trail"
+	"example.com/baton/internal/front/trail/trailtest"
 	"example.com/baton/internal/node"
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/testing/simhost"
 )
 
@@ -77,6 +81,9 @@ func newMob(t *testing.T, seed uint64) *mob {
 	if seed%2 == 1 {
 		config.BufferBytes = 1 << 20
 	}
+	if seed%3 > 0 {
+		config.Keeper, config.KeepsAll = mobKeeper{&keeper{Memory: must(trail.Create(trailtest.File{}, 8))}}, seed%3 == 1
+	}
 	m.world = newWorldAt(t, config, []format.Level{format.Latest, format.Latest, format.Latest, format.Oldest}[seed%4])
 	if seed%2 == 1 {
 		m.allowanceBytes, m.SocketBytes = 4<<20, 16<<10
@@ -86,6 +93,22 @@ func newMob(t *testing.T, seed uint64) *mob {
 	}
 	m.layout = m.settle()
 	return m
+}
+
+// mobKeeper gives trails to as many connections as it has room for.
+type mobKeeper struct{ *keeper }
+
+func (k mobKeeper) Keep(s host.Socket) *trail.Trail { return k.NewTrail(s, 0, 0) }
+
+func (mobKeeper) Drop(t *trail.Trail) { t.Free() }
+
+type mobTaker struct{ *taker }
+
+func (mobTaker) Take(s host.Socket, m *moving.Moved) {
+	if _ = s.Close(); m.Trail != nil {
+		m.Trail.Break()
+		m.Trail.Free()
+	}
 }
 
 func (m *mob) usersOf(server int) func() auth.Users {
@@ -110,7 +133,7 @@ func (m *mob) reload(server int, file string) {
 }
 
 func (m *mob) disturb() {
-	switch i, file := m.IntN(len(m.machines)), mobUsers[m.IntN(len(mobUsers))]; m.IntN(8) {
+	switch i, file := m.IntN(len(m.machines)), mobUsers[m.IntN(len(mobUsers))]; m.IntN(9) {
 	case 0, 1:
 		for _, server := range m.Perm(len(m.users))[:1+m.IntN(len(m.users))] {
 			m.reload(server, file)
@@ -127,6 +150,12 @@ func (m *mob) disturb() {
 		}
 	case 4:
 		m.clients.Go(func() { m.kill(m.address(m.Rand), "USER shop") })
+	case 5: // a handover, to a successor that drops what it takes
+		m.SetSuccessor(mobTaker{new(taker)})
+		for range m.Invitations() {
+			m.pass(10 * ms)
+		}
+		m.SetSuccessor(nil)
 	default: // so that its turns have many connections
 		p := append(m.machines[:3:3], m.front)[m.IntN(4)].Process()
 		for range 20 {
