@@ -394,7 +394,7 @@ func TestLimitsRefuseAtOnceAndCostLittleMemory(t *testing.T) {
 	for limit, test := range map[string][2]string{
 		"key":           {request("SET", strings.Repeat("k", 64<<10+1), "v"), "-ERR"},
 		"argument":      {"*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$16777217", "-ERR the request is too large"},
-		"arguments":     {"*1048577\r\n$3\r\nDEL", "-ERR the request is too large"},
+		"arguments":     {"*1048577", "-ERR the request is too large"},
 		"request":       {"*3\r\n$16777216\r\n" + strings.Repeat("x", 16<<20) + "\r\n$16777216", "-ERR the request is too large"},
 		"inline":        {strings.Repeat("x", 64<<10+1), "-ERR the request is too large"},
 		"nesting":       {"*1\r\n*1", "-ERR Protocol error"},

@@ -10,6 +10,8 @@
 
 **The same mistake.** A client whose write had been answered was closed if it then left a read's reply unread for a minute. A connection that has ever written is now closed for that only if others may need its memory.
 
+A count of arguments past the limit is refused before the command's name has come. It then counts as a refused `WATCH`, so an `EXEC` in the same pipeline gets null.
+
 **A wrong guess.** A refused request first got its `UNAVAILABLE` as soon as it began. A client could then start its next pipeline with no pause, and that was refused too.
 
 **What a tester of the fix (a model) found.**

@@ -22,10 +22,11 @@ func (c *Conn) Unkept(err error, rights auth.Rights) (standIn [][]byte, _ error)
 	if _, tooLarge := errors.AsType[resp.TooLarge](err); err != nil && (!tooLarge || rights == 0) {
 		return nil, err
 	}
-	if name, known := c.Parser.Name(c.Socket.Input()); known { // a refused WATCH or EXEC has effects
-		return [][]byte{name, nil}, nil
+	name, known := c.Parser.Name(c.Socket.Input())
+	if !known { // only its count has come. If it is a WATCH, its transaction must not run unguarded.
+		name = []byte("watch")
 	}
-	return nil, nil
+	return [][]byte{name, nil}, nil
 }
 
 // Skip drops what has come of such a request, and reports whether that was the last of it.

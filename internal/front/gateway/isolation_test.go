@@ -110,7 +110,7 @@ func TestNoClientCanBreakALink(t *testing.T) {
 	for _, garbage := range []string{"*2\r\n$3\r\nGET\r\n$1\r\nabc\r\n", "GET \"a\r\n"} {
 		w.dial().send("GET a").raw(garbage).expect("_", "-ERR Protocol error…").expectEnd()
 	}
-	for _, endless := range []string{"*2\r\n$3\r\nGET\r\n$99999999999\r\n", "*9999999999\r\n$3\r\nGET\r\n"} {
+	for _, endless := range []string{"*2\r\n$3\r\nGET\r\n$99999999999\r\n", "*9999999999\r\n"} {
 		w.dial().send("GET a").raw(endless).expect("_", tooLarge).Close()
 	}
 	w.dial().raw("*3\r\n$3\r\nSET\r\n$1\r\na\r\n$100\r\nhalf").Close()

@@ -53,13 +53,27 @@ func TestARequestPastALimitIsSkippedAndItsConnectionKept(t *testing.T) {
 }
 
 func TestARequestPastALimitSpoilsItsTransaction(t *testing.T) {
-	atGatewayAndNode(t, func(w *world, dial func() *conn) {
+	atGatewayAndNode(t, func(_ *world, dial func() *conn) {
 		c, long := dial(), " "+strings.Repeat("k", 64<<10)+"\r\n"
 		c.send("MULTI", "INCR a").raw("SET a"+long).send("EXEC").expect("+OK", "+QUEUED", tooLarge, "-EXECABORT…")
-		c.raw(fmt.Sprint("*", 1<<20+1, "\r\n$5\r\nWA"))
-		w.pass(10 * ms) // so its name has yet to come
-		c.raw("TCH\r\n" + strings.Repeat("$1\r\na\r\n", 1<<20) + "MULTI\r\nINCR a\r\nEXEC\r\n")
-		c.expect(tooLarge, "+OK", "+QUEUED", "N").says("EXISTS a", ":0")
+	})
+}
+
+func TestAWatchPastALimitGuardsAsAnyRefusedWatchDoes(t *testing.T) {
+	atGatewayAndNode(t, func(w *world, dial func() *conn) {
+		const transaction = "MULTI\r\nINCR a\r\nEXEC\r\n"
+		c, watch := dial(), fmt.Sprint("*", 1<<20+1, "\r\n$5\r\nWATCH\r\n", strings.Repeat("$1\r\na\r\n", 1<<20))
+		for _, first := range []int{len("*1048577\r\n"), 100} { // the error comes at once, whether its name has or not
+			c.raw(watch[:first]).expect(tooLarge)
+			w.pass(10 * ms)
+			c.raw(watch[first:]+transaction).expect("+OK", "+QUEUED", "N")
+		}
+		// A client that has had every reply, and has paused, knows that its WATCH failed.
+		for i, refused := range []string{"WATCH" + strings.Repeat(" a", 10_001) + "\r\n", watch} {
+			c.raw(refused).expect("-…")
+			w.pass(100 * ms)
+			c.raw(transaction).expect("+OK", "+QUEUED", fmt.Sprintf("*[:%d]", i+1))
+		}
 	})
 }
 
@@ -139,4 +153,16 @@ func TestWritersThatNeverReadDoNotKeepAGatewaysMemoryFromOthers(t *testing.T) {
 	}
 	w.pass(150 * time.Second) // the first to be closed make room for more commands of the others, whose minute then begins again
 	w.dial().says("GET large", `$"vvv…`)
+}
+
+func TestAWriterThatNeverReadsDoesNotKeepANodesMemoryFromOthers(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	w.allowanceBytes, w.ShortIO = 16<<20, 0
+	w.restartAll()
+	dial := w.dialer("a")
+	hung := dial().says("SET a "+strings.Repeat("v", 12<<20), "+OK")
+	w.pass(100 * ms)
+	hung.blocks("GET a")
+	w.takesAtMost(7*time.Second, func() { dial().says("GET a", `$"vvv…`) })
+	hung.expectEnd()
 }
