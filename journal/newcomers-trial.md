@@ -30,6 +30,4 @@ The reader was a model, not a person. It had the program, the manual, the exampl
 
 ## Left open
 
-- `FLUSHDB` above database 0 is a plain write, which may run in a script or a transaction. Logging it needs a note on each of those paths.
 - `baton backup` printed 20 KiB for a backup of which `--verify` and `restore` printed 179 B.
-- `baton limit` is logged as `baton database`, and `baton forget` as `changes.forget`.

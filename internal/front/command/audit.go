@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -55,14 +56,24 @@ func (c *Call) NoteRefusal(s *Spec, args [][]byte, why string, in Context) {
 // KeepRefusal is NoteRefusal inside a job, which may yet be undone and run again.
 func (c *Call) KeepRefusal(s *Spec, args [][]byte, why string, in Context) {
 	if strings.HasPrefix(why, "NOPERM") {
-		c.Refusals = append(c.Refusals, c.Client.refusal(s, args, why, in))
+		c.Notes = append(c.Notes, c.Client.refusal(s, args, why, in))
 	}
 }
 
-// NoteRefusals follows the last run of a job.
-func (c *Call) NoteRefusals() {
-	for i := range c.Refusals {
-		c.Note(c.Refusals[i])
+// keepOperation is NoteStart for a command that covers a database above 0, and so runs inside a job. A job's repeats get one note.
+func (c *Call) keepOperation(s *Spec) {
+	if s.audited == 0 {
+		return
+	}
+	if e := (audit.Event{Kind: s.audited, Command: s.Name, Detail: "database " + strconv.Itoa(c.Client.database)}); !slices.Contains(c.Notes, e) {
+		c.Notes = append(c.Notes, e)
+	}
+}
+
+// NoteKept follows the last run of a job.
+func (c *Call) NoteKept() {
+	for i := range c.Notes {
+		c.Note(c.Notes[i])
 	}
 }
 

@@ -75,6 +75,7 @@ func (s *Spec) sweepDatabase(c *Call) {
 	if sweeper == nil {
 		return
 	}
+	c.keepOperation(s)
 	sweeper.Confine(record.PartitionID(0)) // any number will do, since the Tx is given
 	for _, more := sweeper.Next(); more; _, more = sweeper.Next() {
 		sweeper.Step(c.Tx)

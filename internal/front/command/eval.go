@@ -152,8 +152,11 @@ func RunScript(c *Call, b Budget) error {
 	if err == nil && host.wrote && saysNotApplied(c.Out.Buf[start:]) {
 		c.Out.Buf = slices.Insert(c.Out.Buf, start+1, []byte("ERR ")...)
 	}
+	if err == nil {
+		c.Notes = host.call.Notes
+	}
 	if host.refused != nil && err == nil {
-		c.Refusals = append(c.Refusals, *host.refused)
+		c.Notes = append(c.Notes, *host.refused)
 	}
 	c.HandedOver, c.TookOut, *host = host.call.HandedOver, c.TookOut || host.call.TookOut, scriptHost{}
 	hosts.Put(host)

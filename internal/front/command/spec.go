@@ -89,8 +89,8 @@ type Call struct {
 	TookOut bool
 	// CountsRemoved has it count what is removed without a reply too, which takes time.
 	CountsRemoved bool
-	// Refusals are those inside a transaction or script, which wait for NoteRefusals.
-	Refusals []audit.Event
+	// Notes are a job's for the audit log, which wait for NoteKept.
+	Notes []audit.Event
 
 	visited int // the size of what a search has gone through
 }

@@ -33,7 +33,7 @@ func (x *Executor) runMetered(j *Job, call *command.Call, t *partition.Txn, step
 	out := call.Out
 	before := out.Buf
 	out.Room, call.HandedOver, call.TookOut, x.owed = x, 0, false, j.Owed
-	call.CountsRemoved, call.Refusals, x.lookups = j.Numbered != nil && t.Crowded(), nil, lookups{}
+	call.CountsRemoved, call.Notes, x.lookups = j.Numbered != nil && t.Crowded(), nil, lookups{}
 	err := x.runObserved(j, call, t, steps)
 	x.popped = poppedBy(call)
 	if len(x.mail) > 0 {

@@ -183,7 +183,7 @@ func (p *Plain) Run(client *command.Client, e *partition.Errand) (done bool) {
 	}
 	invariant.Must(fits && !onlyExpires, "a job on the short way needs neither MayStore nor KeepOnlyExpiries")
 	w.tally.Looked(hits, misses)
-	p.call.NoteRefusals()
+	p.call.NoteKept()
 	if w.sampler.skip--; sampled {
 		p.x.noteSample(j, client, int(e.Copy.ID()), began)
 	}
@@ -208,7 +208,7 @@ func (p *Plain) runSteps(client *command.Client, t *partition.Txn, e *partition.
 	j, call, out := &p.Job, &p.call, p.call.Out
 	before := out.Buf
 	j.Access, j.brief, j.short = client.Access, true, true
-	call.Client, call.Tx, call.HandedOver, call.TookOut, call.Refusals = client, t.Tx, 0, false, nil
+	call.Client, call.Tx, call.HandedOver, call.TookOut, call.Notes = client, t.Tx, 0, false, nil
 	out.Room, p.surprise.met = &p.surprise, false
 	t.Tx.Expect(e.Key, &e.Lookahead)
 	err := j.runSteps(call, t, command.QuickSteps)

@@ -10,6 +10,9 @@ import (
 // noteAdmin is called before the request runs, so that one which stops the node has its line.
 func (s *session) noteAdmin(q admin.Request) {
 	e := audit.Event{Kind: audit.Routine, Command: "baton " + string(q.Op[:min(len(q.Op), 32)])}
+	if q.Op == admin.OpDatabase && q.MemoryLimit != nil {
+		e.Command = "baton limit"
+	}
 	if q.Op == admin.OpPromote || q.Op == admin.OpFence || q.Pairing == nil && q.Op != admin.OpScrub && q.Op != admin.OpStandbyInit {
 		if q.Pairing, q.ToolLevel = nil, 0; q.Init != nil { // the rest is long, and has the seed of hashes
 			q.Init = &admin.Init{Nodes: q.Init.Nodes, Partitions: q.Init.Partitions, Copies: q.Init.Copies, MinCopies: q.Init.MinCopies, Backup: q.Init.Backup}
