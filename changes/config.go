@@ -27,7 +27,7 @@ type Config struct {
 	TLS      *tls.Config // nil for plain TCP
 	// CurrentTLS, if set, gives each new connection its configuration in place of TLS, so that authorities can be rotated.
 	CurrentTLS func() *tls.Config
-	// CurrentPassword, if set, likewise replaces Password.
+	// CurrentPassword, if set, likewise replaces Password. It is also called every second, and open connections log in again if it has changed.
 	CurrentPassword func() string
 	// Peers holds some nodes of the standby in a second region, to follow it once it has been promoted.
 	Peers []string

@@ -65,6 +65,7 @@ type dueReply struct {
 	block   time.Duration // of a READ
 	request *request
 	attempt int
+	login   bool // it is to an AUTH
 }
 
 func (d dueReply) read() bool { return d.block > 0 }
@@ -223,6 +224,8 @@ func (r *router) receive(l *link, d *decoder) error {
 	r.pin.Heard()
 	switch q := due[0].request; {
 	case r.err != nil:
+	case due[0].login:
+		r.loginRefused = r.loginRefused || refused != nil
 	case due[0].read():
 		if len(events) > 0 {
 			delete(r.silences, l.addr)

@@ -62,6 +62,7 @@ type router struct {
 	retries   *time.Timer
 	retryAt   time.Time // when that fires, or zero
 
+	loginRefused      bool      // see watchPassword
 	lastCause         error     // of a lost link
 	warned, refusedAt time.Time // when it last logged that partitions are out of reach, and another cluster
 }
@@ -105,6 +106,10 @@ func connect(ctx context.Context, cfg Config) (*router, error) {
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
+	var password string // from before any login
+	if cfg.CurrentPassword != nil {
+		password = cfg.CurrentPassword()
+	}
 	pin := client.NewPin(cfg.Addrs...)
 	pin.SetPeers(cfg.Peers...)
 	pin.Choose(client.Identity{Cluster: cfg.Cluster})
@@ -123,6 +128,9 @@ func connect(ctx context.Context, cfg Config) (*router, error) {
 	r.learn(found.whole)
 	r.locked(r.sweep)
 	r.every(tick, r.sweep)
+	if cfg.CurrentPassword != nil {
+		r.workers.Go(func() { r.watchPassword(password) })
+	}
 	if len(cfg.Peers) > 0 {
 		r.workers.Go(r.watchPeers)
 	}

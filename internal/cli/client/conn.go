@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	public "example.com/baton/client"
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/front/auth"
 )
 
 // ErrUnavailable means that a node is out of reach, or is not serving a partition at
@@ -22,7 +24,8 @@ type Conn struct {
 	conn    *public.Conn
 	addr    string
 	answers int
-	calling sync.Mutex // against KeepAlive
+	calling sync.Mutex // against KeepAlive and keepLoggedIn
+	closed  context.CancelFunc
 }
 
 // Dial connects to one node.
@@ -38,7 +41,11 @@ func (c *Client) Dial(ctx context.Context, addr string) (*Conn, error) {
 func (c *Client) connect(ctx context.Context, addr string) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	conn, err := public.Dial(ctx, addr, c.options.Login())
+	login := c.options.Login()
+	if login.CurrentPassword != nil {
+		login.Password = login.CurrentPassword() // from no later than the login
+	}
+	conn, err := public.Dial(ctx, addr, login)
 	if err != nil {
 		return nil, explain(err)
 	}
@@ -50,7 +57,27 @@ func (c *Client) connect(ctx context.Context, addr string) (*Conn, error) {
 		conn.Close()
 		return nil, explain(err)
 	}
-	return &Conn{conn: conn, addr: addr}, nil
+	open, closed := context.WithCancel(context.WithoutCancel(ctx))
+	made := &Conn{conn: conn, addr: addr, closed: closed}
+	if login.CurrentPassword != nil {
+		go made.keepLoggedIn(open, login)
+	}
+	return made, nil
+}
+
+// keepLoggedIn logs in again when the password has changed, so that the node can tell that the old one is out of use.
+func (c *Conn) keepLoggedIn(open context.Context, login public.Login) {
+	for Pause(open, time.Second) == nil {
+		if password := login.CurrentPassword(); password != login.Password {
+			c.calling.Lock()
+			ctx, cancel := context.WithTimeout(open, requestTimeout)
+			if _, err := c.conn.Call(ctx, "AUTH", cmp.Or(login.User, auth.DefaultUser), password); err == nil { // a refusal leaves the old login
+				login.Password = password
+			}
+			cancel()
+			c.calling.Unlock()
+		}
+	}
 }
 
 // Call returns a command's reply: a string, an int64, a []any or nil. It waits for as long as ctx lasts.
@@ -118,7 +145,10 @@ func wordsOf(args []any) []string {
 func (c *Conn) Answers() int { return c.answers }
 
 // Close closes the connection.
-func (c *Conn) Close() { c.conn.Close() }
+func (c *Conn) Close() {
+	c.closed()
+	c.conn.Close()
+}
 
 func transient(addr string, err error) error {
 	if errors.As(err, new(Refusal)) {

@@ -74,6 +74,17 @@ func (r *clusterReader) hangUp() {
 	r.conns = nil
 }
 
+// hangUpIfOld lets the nodes tell that an old password is out of use.
+func (r *clusterReader) hangUpIfOld() {
+	if r.login.CurrentPassword == nil {
+		return
+	}
+	if password := r.login.CurrentPassword(); password != r.login.Password {
+		r.login.Password = password
+		r.hangUp()
+	}
+}
+
 func (r *clusterReader) slotsOf(partition int) (database, first, end int) {
 	count := len(r.status.Partitions)
 	if partition >= count {

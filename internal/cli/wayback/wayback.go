@@ -232,6 +232,7 @@ func standsOf(consumer *changes.Consumer) map[int]uint64 {
 
 // audit fails if Redis has lost anything, or is no longer ours. It also commits the positions of quiet partitions.
 func (f *follower) audit(ctx context.Context, consumer *changes.Consumer) error {
+	f.cluster.hangUpIfOld()
 	stands := standsOf(consumer)
 	err := f.persist(ctx, func() error { return cmp.Or(f.checkRedis(), f.checkClocks(ctx)) })
 	if err == nil {

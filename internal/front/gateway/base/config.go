@@ -63,7 +63,7 @@ type Config struct {
 	TLS               bool
 	// Users returns who may log in now. A client's password is checked here, and then used on its links.
 	Users func() auth.Users
-	// LinkPassword, if set, gives each new link its password instead. It is for a program that is its own gateway's only client.
+	// LinkPassword, if set, gives the links their password instead, also when that changes. It is for a program that is its own gateway's only client.
 	LinkPassword func() string
 	// NewConsumer is called for each client that sends CHANGES.CONSUME. If it is nil, that is refused.
 	NewConsumer func() Consumer

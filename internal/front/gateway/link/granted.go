@@ -1,6 +1,7 @@
 package link
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -110,6 +111,24 @@ func (a *Nodes) HangUpIfOld() {
 			l.fail(errOldPassword)
 		}
 	}
+}
+
+// RenewLogins is HangUpIfOld for Config.LinkPassword. A link whose node refuses the new one goes on as it was, and asks again.
+func (a *Nodes) RenewLogins() {
+	if a.Config.LinkPassword == nil {
+		return
+	}
+	password := a.Config.LinkPassword()
+	for _, l := range a.Links {
+		if l.Up && l.password != password {
+			l.password = password
+			l.Command("AUTH", a.User, password)
+		}
+	}
+}
+
+func refusesPassword(text []byte) bool {
+	return bytes.HasPrefix(text, []byte("WRONGPASS")) || bytes.HasPrefix(text, []byte("ERR too many wrong passwords"))
 }
 
 var errOldPassword = errors.New("no client had this password any more")

@@ -58,9 +58,10 @@ type Link struct {
 	redial   time.Duration
 	trouble  error // why it last failed, if it has not been up since
 
-	Socket  *loop.Socket // nil while it is down
-	Out     base.Outbox
-	touched bool
+	Socket   *loop.Socket // nil while it is down
+	Out      base.Outbox
+	touched  bool
+	password string // the last that it has sent, unless that was refused
 	// greeted says that the node has taken the login, Identified that it is of the gateway's cluster,
 	// and up that it has also answered the request for its map.
 	Up, greeted, Identified bool
@@ -153,6 +154,7 @@ func (l *Link) greet(conn host.Conn, err error, began host.Instant) {
 		// Under this name a link is closed when its password is removed. A gateway's stays, and its writes get errors.
 		name, password = "tool", current()
 	}
+	l.password = password
 	hello := []string{"HELLO", "3", "SETNAME", name}
 	if password != "" {
 		hello = append(hello, "AUTH", l.Nodes.User, password)
@@ -367,6 +369,8 @@ func (l *Link) hear(input []byte) (n int, err error) {
 		l.comeUp()
 	case first.Kind == '-' && !l.greeted:
 		return 0, fmt.Errorf("%w: %w", errNoLogin, nodesError(first.Text))
+	case first.Kind == '-' && refusesPassword(first.Text): // see RenewLogins
+		l.password = ""
 	case first.Kind == '-':
 		return 0, fmt.Errorf("the node answers %w", nodesError(first.Text))
 	case isTotals(first):

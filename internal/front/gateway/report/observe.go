@@ -102,6 +102,7 @@ func (r *Reporter) report() {
 		}
 	}
 	for _, a := range r.accounts() {
+		a.RenewLogins()
 		if a.HangUpIfOld(); a.Clients > 0 && a.Limited() {
 			r.askForCounts(a)
 		}
