@@ -22,6 +22,8 @@ A command is due a timeout after it arrived, plus the time for which its connect
 
 The stricter checker found two leaks in our first build, in 25 of 700 runs. A blocking pop's own wait took in the refusals before it, and the answer to one part of a `WATCH` counted though the whole failed.
 
+Our first version also counted a large request's wait for its turn to upload, and so refused one that used to run (`TestARequestThatWaitsToBeUploadedHasNotArrivedYet`).
+
 We first merged arrivals that were within a 32nd of the timeout. Their failures then fell on too few moments for a partition to be known as out, so it is a 128th.
 
 ## What it costs

@@ -165,3 +165,13 @@ func TestAWriteBehindALongScriptIsNotLeftInDoubtByTheNext(t *testing.T) {
 		})
 	}
 }
+
+func TestARequestThatWaitsToBeUploadedHasNotArrivedYet(t *testing.T) {
+	w := newWorld(t, gateway.Config{BufferBytes: 32 << 20})
+	w.SocketBytes, w.ShortIO = 8<<20, 0
+	for range 5 { // each of which has a turn of half a second
+		w.dial().raw(string(longRequest[:100_000]))
+	}
+	w.pass(10 * ms)
+	w.dial().says("SET a "+strings.Repeat("v", longValueBytes), "+OK")
+}

@@ -74,6 +74,8 @@ func (c *client) noteBacklog() {
 	switch {
 	case c.out.Blocked, c.busy && c.pop == nil && c.changeDue == 0: // it is not reading, or a thread works for it
 		c.ownUntil = host.Never
+	case c.upload.claim.Waiting(): // the rest of its request has yet to be let in
+		c.ownUntil = host.Never
 	case c.pop != nil && c.worker.Now < c.pop.until:
 		c.ownUntil = c.pop.until
 	default:
