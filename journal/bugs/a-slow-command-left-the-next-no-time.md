@@ -12,4 +12,4 @@ We first gave it after any slow command, which broke `TestAWriteThatWaitsForARea
 
 **Test.** `TestACommandBehindASlowOneHasTimeOfItsOwn` got `UNKNOWN` before.
 
-**Since then,** [one rule for deadlines](../deadlines.md) has replaced that third. A slow transaction's time counts as its connection's work, unless it waited for an outage.
+**Since then,** [one rule for deadlines](../deadlines.md) gives that third behind any transaction across partitions, and never more than a third past the command's due time.

@@ -115,8 +115,7 @@ func TestAPipelineOutwaitsTheLongestCutThatIsHidden(t *testing.T) {
 	c.says("GET a", `$"51"`)
 }
 
-// journal/bugs/a-slow-command-left-the-next-no-time.md
-func TestACommandBehindASlowOneHasTimeOfItsOwn(t *testing.T) {
+func TestSlowTransactionsCostTheirPipelineNoTime(t *testing.T) {
 	t.Parallel()
 	for _, command := range []string{"INCR %s", "EVAL return~redis.call('incr',KEYS[1]) 1 %s"} {
 		t.Run(command[:4], func(t *testing.T) {
@@ -174,4 +173,36 @@ func TestARequestThatWaitsToBeUploadedHasNotArrivedYet(t *testing.T) {
 	}
 	w.pass(10 * ms)
 	w.dial().says("SET a "+strings.Repeat("v", longValueBytes), "+OK")
+}
+
+func TestPopsThatFindNothingCostTheirPipelineNoTime(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	c := w.dial().says("INCR q{q}", ":1")
+	w.Slow(w.active("q"), w.front, 150*ms, 0)
+	c.send(inRounds(20, "BLPOP q 0.001")...).send("INCR q{q}").expect(slices.Repeat([]string{"N"}, 20)...).expect(":2")
+}
+
+// journal/bugs/a-slow-command-left-the-next-no-time.md
+func TestACommandBehindASlowOneHasTimeOfItsOwn(t *testing.T) {
+	t.Parallel()
+	for _, command := range []string{"INCR %s", "EVAL return~redis.call('incr',KEYS[1]) 1 %s"} {
+		t.Run(command[:4], func(t *testing.T) {
+			w := newWorld(t, gateway.Config{})
+			far := w.keyApartFrom("a")
+			command, slow := fmt.Sprintf(command, far), "EXISTS a "+far
+			c, operator := w.dial().says(slow, ":0", command, ":1"), w.dialFrom(w.clients, w.active(far).Name()+":7000").says("PING", "+PONG")
+			w.pass(2 * time.Second)
+			w.Cut(w.front, w.active("a"))
+			began := w.Now()
+			c.send(slow, command)
+			w.pass(1400 * ms)
+			operator.says("BATON PAUSE 1 400", "+OK")
+			w.Heal(w.front, w.active("a"))
+			c.expect(":1")
+			operator.says("BATON PAUSE 2 400", "+OK")
+			if c.expect(":2"); w.Now()-began < gateway.DefaultTimeout {
+				t.Error("both fitted in one timeout")
+			}
+		})
+	}
 }

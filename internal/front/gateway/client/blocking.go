@@ -309,6 +309,7 @@ func (p *blockedPop) ArrivedAt() host.Instant { return p.arrived }
 // endWith is end for a reply that no write has brought. It is in the output from start on.
 func (p *blockedPop) endWith(start int) {
 	c := p.client
+	c.countReply()
 	c.logOwnReply(c.out.Buf[start:])
 	c.keepInOrder(start)
 	p.end()

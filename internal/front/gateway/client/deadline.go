@@ -28,7 +28,8 @@ type clock struct {
 	served   time.Duration // in all
 	judgedTo host.Instant  // the time before this has been counted as served, or never will be
 	// ownUntil is how long the input may wait for something that the client has asked for, or 0.
-	ownUntil host.Instant
+	ownUntil  host.Instant
+	crossedAt host.Instant // when a crossing was last answered
 	// changeDue is when the change of subscriptions that is under way times out, or 0.
 	changeDue host.Instant
 }
@@ -98,6 +99,9 @@ func (c *client) countOwnWait() {
 
 // countWork is given a request that a node has answered or is working on, and the earliest time that may count.
 func (c *client) countWork(r *queue.Request, since host.Instant) {
+	if r.Crossing != nil {
+		c.crossedAt = c.worker.Now
+	}
 	if now := c.worker.Now; c.judgedTo < now {
 		c.countOwnWait()
 		c.countServed(r.ServedSince(max(since, c.judgedTo), &c.worker.Thread), now)
@@ -105,12 +109,21 @@ func (c *client) countWork(r *queue.Request, since host.Instant) {
 	}
 }
 
+// countReply is countWork for a reply that no request has brought. A long wait for one is taken for an outage.
+func (c *client) countReply() {
+	if c.countOwnWait(); c.worker.Now.Sub(c.judgedTo) < c.Timeout()/2 {
+		c.countServed(c.judgedTo, c.worker.Now)
+	}
+	c.judgedTo = c.worker.Now
+}
+
 // countChange is called when a change of subscriptions is answered.
 func (c *client) countChange() {
-	if now := c.worker.Now; now < c.changeDue && now.Sub(c.judgedTo) < c.Timeout()/2 {
-		c.countServed(c.judgedTo, now)
+	if c.worker.Now >= c.changeDue {
+		c.countFailure()
 	}
-	c.judgedTo, c.changeDue = c.worker.Now, 0
+	c.countReply()
+	c.changeDue = 0
 }
 
 // countFailure keeps the time that led to one from ever counting as served.
@@ -153,6 +166,10 @@ func (c *client) setDue(r *queue.Request) {
 	}
 	if r.Crossing == nil || !c.account.AnySilent(&r.Crossing.Span) {
 		r.Due = c.withGrace(r.Due)
+	}
+	// A crossing needs several saves, and what follows one may well meet a lent key. No outage goes on if none has failed.
+	if len(c.arrivals) > 0 && c.failedAt < c.arrivals[0].at && (r.Crossing != nil || c.crossedAt == c.answeredAt) && c.answeredAt >= c.arrivals[0].at {
+		r.Due = max(r.Due, min(c.answeredAt, c.due()).Add(c.worker.AnswerTime()))
 	}
 }
 

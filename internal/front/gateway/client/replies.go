@@ -201,7 +201,9 @@ func (c *client) Answer(r *queue.Request, reply []byte) {
 func (c *client) give(r *queue.Request, reply []byte) {
 	w := c.worker
 	took := w.Now.Sub(r.Began)
-	c.countWork(r, r.Due.Add(-c.Timeout()))
+	if len(reply) > 0 { // or it is a pop that waits again
+		c.countWork(r, r.Due.Add(-c.Timeout()))
+	}
 	if c.book(r, took); r.Writes() {
 		w.Counts.Writes.Add(took)
 	} else {

@@ -47,7 +47,7 @@ func (r *Request) ServedSince(from host.Instant, t *base.Thread) host.Instant {
 		return from
 	case q == nil:
 		return t.Now
-	case q.Upset, long && q.setback.at > from:
+	case q.resending, long && q.setback.at > from:
 		from = max(from, cmp.Or(r.sentAt, t.Now))
 	}
 	if x := r.Crossing; x != nil {

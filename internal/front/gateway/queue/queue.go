@@ -75,6 +75,8 @@ type Queue struct {
 	Late bool
 	// Upset says that a fault has had it send its requests again since then.
 	Upset bool
+	// resending is the same, but ends with any answer, even to a probe.
+	resending bool
 	// DiskFull says that a request is waiting for room on a disk.
 	DiskFull bool
 	// lackRoom has the tags of the requests behind it that have been refused for that too, since reads last passed.
@@ -286,7 +288,7 @@ func (q *Queue) number(r *Request) bool {
 func (q *Queue) rewind() {
 	q.Account.Counts.Resent.Add(uint64(q.flying))
 	q.landFrom(q.Head)
-	q.unsent, q.Upset = q.Head, q.Head != nil
+	q.unsent, q.Upset, q.resending = q.Head, q.Head != nil, q.Head != nil
 }
 
 // landFrom stops waiting for the answers to a request and those behind it. The caller must then set unsent.
@@ -388,8 +390,8 @@ func (q *Queue) finish(r *Request, a *once.Answer) {
 	if q.saves.asked {
 		q.noteSave(r)
 	}
-	if q.Upset && q.backAt < q.setback.at {
-		q.backAt = q.Account.Now
+	if q.resending {
+		q.resending, q.backAt = false, q.Account.Now
 	}
 	if q.Upset && r.Due != 0 {
 		q.Account.Turns.Excuse(q.Account.Now.Sub(r.Due)+q.Account.Nodes.Timeout, r.queuedAt)

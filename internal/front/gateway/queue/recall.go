@@ -100,9 +100,9 @@ func (q *Queue) beginRecall(alike map[uint64]bool) {
 
 // rewindCalmly is rewind for a cause that is no fault.
 func (q *Queue) rewindCalmly() {
-	upset := q.Upset
+	upset, resending := q.Upset, q.resending
 	q.rewind()
-	q.Upset = upset
+	q.Upset, q.resending = upset, resending
 }
 
 // awaitRoom is called when the head has been refused for a full disk.
