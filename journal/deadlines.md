@@ -20,7 +20,8 @@ A command is due a timeout after it arrived, plus the time for which its connect
 | What counts as served? | Of a wait of half a timeout, only the time since the last sending | Dropped. A slow link's waits for a window then counted for nothing, and 3,737 of 6,400 writes were refused with no outage. |
 | | Any wait that a node's answer ends, less what came before the end of an outage | Chosen. An outage ends when a queue is first answered after a fault, or a link comes up or ends half a timeout of silence. Waits under a sixteenth always count, or a rebalance would use up a bulk load's time. |
 | What shows a silent node? | A ping that is 250 ms late | Dropped. With a timeout of 8 s and a delay of 2.5 s, 1,121 of those writes were refused. |
-| When did unread input arrive? | With the last that was read, for the next 4 MiB | Chosen. With no bound, an endless load would never recover from one outage. |
+| When did unread input arrive? | With the last that was read, for the next 4 MiB | Dropped, after a tester broke it both ways. A pipeline of 20 MB waited a timeout for each 4 MiB, and ran a write twice. And a busy connection paid for an outage that had ended 2 s before its command was sent. |
+| | When it began to back up, until the connection is served again or has been refused for a quarter of a timeout | Chosen (`TestAPipelineOfManyMegabytesWaitsOneTimeoutForAnOutage`, `TestABusyConnectionPaysForNoOutageThatHasEnded`). With no bound, an endless load would never recover from one outage. |
 
 The stricter checker found two leaks in our first build, in 25 of 700 runs. A blocking pop's own wait took in the refusals before it, and the answer to one part of a `WATCH` counted though the whole failed.
 

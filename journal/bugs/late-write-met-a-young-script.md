@@ -11,3 +11,5 @@
 **Fix.** Under [the one rule for deadlines](../deadlines.md), a read that its node keeps and then answers costs the write behind it no time. If the node has handed requests back for a slow command within the last timeout, a write with under a third left is refused unsent.
 
 **Test.** `TestAWriteBehindALongScriptIsNotLeftInDoubtByTheNext` got `UNKNOWN` in both cases before.
+
+**Still open.** A write that starts late behind an outage, and meets another client's young script, gets `UNKNOWN`. Nothing warns the gateway of that script, and [to refuse every late write](../deadlines.md) would fail pipelines in outages that must be hidden.

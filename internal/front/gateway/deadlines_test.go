@@ -206,3 +206,28 @@ func TestACommandBehindASlowOneHasTimeOfItsOwn(t *testing.T) {
 		})
 	}
 }
+
+func TestAPipelineOfManyMegabytesWaitsOneTimeoutForAnOutage(t *testing.T) {
+	w := newManyPartitionsWorld(t)
+	w.ShortIO = 0
+	c, pipeline := w.dial().says("DBSIZE", ":0"), inRounds(100, "SET k# "+strings.Repeat("v", 100_000), "WAIT 1 100")
+	w.freezeNodes()
+	w.clients.Go(func() { c.send(pipeline...) })
+	w.takesAtMost(mostWait+200*ms, func() { c.lastOf(len(pipeline)) })
+}
+
+func TestABusyConnectionPaysForNoOutageThatHasEnded(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	w.ShortIO = 0
+	const rounds = 300
+	c, active := w.dial().says("SET a 0", "+OK"), w.active("a")
+	w.Slow(active, w.front, 10*ms, 0)
+	for _, at := range []time.Duration{100 * ms, 3 * time.Second} {
+		w.After(at, func() { w.Cut(w.front, active) })
+		w.After(at+1100*ms, func() { w.Heal(w.front, active) })
+	}
+	w.clients.Go(func() { c.send(inRounds(rounds, "GET {a}#", "SET a "+strings.Repeat("v", 2<<10), "HELLO 2")...) })
+	for range rounds {
+		c.expect("_", "+OK", "*[…")
+	}
+}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -15,9 +16,13 @@ import (
 // Only this file puts off a command that has yet to start. A request may be awaited past its due time (slowness.go), but
 // that gives the commands behind it nothing. So such graces never add up.
 
+// Input that is backed up in the kernels cannot be seen, so nothing tells when it was sent. It may be the rest of a long
+// pipeline, or a busy connection's later commands. It counts as having arrived when it began to back up, but only until
+// the connection is served again, or has had a quarter of a timeout to be refused in.
+
 const (
-	// unreadBytes is how much input may have arrived that cannot be seen yet, since kernels hold it.
-	unreadBytes = 4 << 20
+	// unseen is the end of the last arrival, while that stands for such input.
+	unseen = math.MaxInt64
 	// maxArrivals is enough to tell apart those of two timeouts, since ones that are closer than a 128th share an entry.
 	maxArrivals = 256
 )
@@ -54,17 +59,44 @@ func (c *client) hold() {
 // noteArrival is called when input is left waiting.
 func (c *client) noteArrival(due host.Instant) {
 	offset := c.Socket.Offset()
-	a := arrival{offset + int64(c.Socket.Buffered()), c.worker.Now, due}
-	if c.Socket.Arriving() {
-		a.end += unreadBytes
+	a, backedUp := arrival{offset + int64(c.Socket.Buffered()), c.worker.Now, due}, c.Socket.Arriving()
+	if rest := c.unseenInput(); rest != nil { // which what has been read since was part of
+		a.at, a.due, backedUp = rest.at, rest.due, true
+		c.forgetUnseen()
 	}
 	c.arrivals = slices.DeleteFunc(c.arrivals, func(old arrival) bool { return old.end <= offset })
 	switch n := len(c.arrivals); {
 	case n > 0 && a.end <= c.arrivals[n-1].end:
-	case n == maxArrivals || n > 0 && due.Sub(c.arrivals[n-1].due) < c.Timeout()/128:
+	case n == maxArrivals || n > 0 && a.due.Sub(c.arrivals[n-1].due) < c.Timeout()/128:
 		c.arrivals[n-1].end = a.end
 	default:
 		c.arrivals = append(c.arrivals, a)
+	}
+	if a.end = unseen; backedUp {
+		c.arrivals = append(c.arrivals, a)
+	}
+}
+
+// unseenInput returns its arrival, or nil.
+func (c *client) unseenInput() *arrival {
+	if n := len(c.arrivals); n > 0 && c.arrivals[n-1].end == unseen {
+		return &c.arrivals[n-1]
+	}
+	return nil
+}
+
+func (c *client) forgetUnseen() { c.arrivals = c.arrivals[:len(c.arrivals)-1] }
+
+// followsFailure reports that some input has waited behind a command which has only just failed.
+func (c *client) followsFailure(a *arrival) bool {
+	return c.failedAt >= a.at && c.worker.Now.Sub(c.failedAt) < c.Timeout()/4
+}
+
+// updateDues comes before any command is started or given up on.
+func (c *client) updateDues() {
+	c.countOwnWait()
+	if rest := c.unseenInput(); rest != nil && c.head == nil && c.worker.Now.Sub(max(rest.due, c.failedAt)) >= c.Timeout()/4 {
+		c.forgetUnseen()
 	}
 }
 
@@ -87,10 +119,16 @@ func (c *client) noteBacklog() {
 	}
 }
 
-// forgetArrivals is called when all the input that has come has started.
-func (c *client) forgetArrivals() { c.arrivals, c.ownUntil = c.arrivals[:0], 0 }
+// forgetArrivals is called when all the input that has come has started. If that ends within a command, the network has
+// only fallen behind.
+func (c *client) forgetArrivals() {
+	c.ownUntil = 0
+	if rest := c.unseenInput(); rest == nil || c.NoInput() || !c.followsFailure(rest) {
+		c.arrivals = c.arrivals[:0]
+	}
+}
 
-// countOwnWait brings the due times up to date.
+// countOwnWait counts as much of one as has passed.
 func (c *client) countOwnWait() {
 	if c.ownUntil != 0 {
 		c.countServed(c.judgedTo, min(c.ownUntil, c.worker.Now))
@@ -99,6 +137,9 @@ func (c *client) countOwnWait() {
 
 // countWork is given a request that a node has answered or is working on, and the earliest time that may count.
 func (c *client) countWork(r *queue.Request, since host.Instant) {
+	if rest := c.unseenInput(); rest != nil && !c.followsFailure(rest) {
+		c.forgetUnseen()
+	}
 	if r.Crossing != nil {
 		c.crossedAt = c.worker.Now
 	}

@@ -313,7 +313,7 @@ func (c *client) count(text string) {
 // abandon gives up on the oldest requests, for as long as they are due by a time.
 func (c *client) abandon(dueBy host.Instant) {
 	c.sendBundle()
-	c.countOwnWait()
+	c.updateDues()
 	for c.head != nil && c.head.Due <= dueBy && c.giveUpAt() <= dueBy {
 		if wasParked := c.hurryGuess(); wasParked {
 			continue
