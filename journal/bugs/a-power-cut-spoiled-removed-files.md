@@ -10,4 +10,6 @@
 
 **Test.** `TestAPowerCutBringsNoRemovedFileBackSpoiled`, on a real ext4.
 
-**Cost.** One more sync of the folder for each file that is removed or replaced.
+**Cost.** One more sync of the folder for each file that is removed or replaced. An independent tester of the fix (a model) measured it with 40 ms more for each sync, 512 partitions and a `history-budget` of 64 MiB. A round of snapshots took longer, so the folder peaked at 656 to 664 MiB, against 421 before. With fast syncs both peaked at 262.
+
+Holding the replaced files until the round's own sync would save that, but keep every old snapshot's room and descriptor meanwhile. It was not tried.

@@ -80,9 +80,17 @@ func (c *Conn) keepLoggedIn(open context.Context, login public.Login) {
 	}
 }
 
+// awaitTurn takes calling. A ping that has it may never be answered, so a caller that gives up closes the connection.
+func (c *Conn) awaitTurn(ctx context.Context) {
+	if !c.calling.TryLock() {
+		defer context.AfterFunc(ctx, c.Close)()
+		c.calling.Lock()
+	}
+}
+
 // Call returns a command's reply: a string, an int64, a []any or nil. It waits for as long as ctx lasts.
 func (c *Conn) Call(ctx context.Context, args ...any) (any, error) {
-	c.calling.Lock()
+	c.awaitTurn(ctx)
 	defer c.calling.Unlock()
 	reply, err := c.conn.Call(ctx, wordsOf(args)...)
 	if err == nil {
@@ -101,7 +109,7 @@ func (c *Conn) CallAll(ctx context.Context, commands [][]any) ([]any, error) {
 	for i, args := range commands {
 		all[i] = wordsOf(args)
 	}
-	c.calling.Lock()
+	c.awaitTurn(ctx)
 	defer c.calling.Unlock()
 	replies, err := c.conn.CallAll(ctx, all)
 	if err != nil {
@@ -125,6 +133,7 @@ func (c *Conn) KeepAlive(ctx context.Context, every time.Duration) (stop func())
 	})
 	return func() {
 		cancel()
+		defer time.AfterFunc(requestTimeout, c.Close).Stop()
 		pinging.Wait()
 	}
 }
