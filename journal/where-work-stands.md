@@ -1,6 +1,6 @@
 # Where the work stands
 
-Delete each line when it is done.
+Delete each line when it is done. [Open bugs](open-bugs.md) has each bug that is still open, with its case.
 
 ## Losses and wrong answers, which come before more speed work
 

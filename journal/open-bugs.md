@@ -1,0 +1,120 @@
+# Open bugs
+
+Worst first, in the order of [the manual's list](../docs/known-issues.md), which has each one's trigger and remedy. A case is expected to fail, and `scripts/known-issues` runs it. One that ends in `.py` is in `e2e/known`, and `…X` is the Go test whose name starts with `TestKnownIssueX`. Where there is none, only the file that is named, or a reading of the code, shows the bug.
+
+"In part" means that a fix removed some of it. For older bugs the last column goes by the journal, and their proofs were not checked again.
+
+| Bug | Case | Has a fix been tried? |
+|---|---|---|
+| **Lost or repeated writes** | | |
+| A pop that gets `UNKNOWN` loses its element | `pop_in_doubt_loses_its_element.py` | [Yes](bugs/a-pop-in-doubt-loses-its-element.md); it lost more in silence |
+| So does a crash with no supervisor | `…AnElementIsLostWithItsGateway` | In part: the supervisor |
+| So does a crash under TLS 1.2, or three quick ones | `supervised/crash_loses_an_element_under_old_tls.py`; none for three | [In part](bugs/a-crash-closed-connections-with-tls.md) |
+| Celery drops a job, and exits, in a long outage | `celery_drops_a_job_in_an_outage.py`, `celery_exits_in_an_outage.py` | [In part](bugs/celery-dropped-a-job-in-an-outage.md) |
+| A pop is answered after the timeout | `…APopOnItsWay`, `…ASlowPop` | [Argued](bugs/a-pop-in-doubt-loses-its-element.md) |
+| A pipeline's work outlasts its client | `…APipelineOfTransactions` | [In part](deadlines.md) |
+| A stop cuts a pipeline that has a gap, or trickles | `…ADrainCutsAPipeline` (two) | [Yes](bugs/open-a-stop-cuts-a-pipeline-with-a-gap.md) |
+| A connection that has written is closed for memory | none | [In part](bugs/oversized-request-repeated-earlier-writes.md) |
+| A promotion loses writes, and the old primary serves on | `both_regions_sell_a_seat.py` | No; a switchover is not built |
+| A budget trims those writes before they are listed | none | No |
+| One partition's outage stops a standby's mark | `one_partition_stops_a_standbys_mark.py` | [Argued](bugs/a-slow-node-aged-the-mark.md) |
+| A standby falls behind at half its link | `keepup/standby_falls_behind_at_half_its_link.py` | A trial patch reached 56% of the link, from 44% |
+| Later databases overfill a standby's node | none | [In part](bugs/a-new-standby-overfilled-its-nodes.md) |
+| Two old disks lose writes, or erase the third | `…TwoDisksFromAMomentAgo`, `…TwoOldDisksThatHaveOutgrown` | [Yes](bugs/limit-two-old-disks.md) |
+| Tails raise no warning, and only eight are kept | none | [In part](bugs/last-writes-dropped-after-a-restart.md) |
+| Old disks under most voters, a lone node or a clone | `lone_voters_old_disk.py`, `clone_out_of_reach.py` | [Argued](bugs/limit-clones-and-lone-disks.md) |
+| A cut at a mark or at damage sets nothing aside | none | No |
+| A recovery or promotion drops a message | `…ARecoveryDropsAMessage` | [Argued](bugs/recovered-home-dropped-waiting-mail.md) |
+| A wrong clock before a reboot and another after it end all holds | `…OneWrongClockBeforeAPowerCut` | No |
+| Keys expire early after a pause that stopped a clock | none | [In part](bugs/a-power-cut-after-a-pause-ended-holds-early.md) |
+| A jump of Redis's clock, or a policy that is changed back, goes unnoticed | none | [In part](bugs/moving-checked-one-shards-clock.md) |
+| Unread changes are trimmed | `budget_trims_*.py`, in `consumers` and `archive` | No; a choice |
+| Writes are saved on two copies while one is replaced | none | No; a choice |
+| **Wrong answers** | | |
+| Times differ across partitions and loans | `…TimeGoesBack`, `…ASlowLinkHides`, `…ALentKeysNewID`, `…ALargeBusyKeysIdle` | In part |
+| Wrong clocks shift lives | `…OfTwoClocks`, `…ADateThatWasGiven`; none for corrections or the regions' drift | [In part](clocks.md) |
+| Stale reads with `read-leases` | `…WithReadLeases` | [Off by default](roll-calls.md) |
+| An `expire` follows later deletes on a full disk | `…ADeleteThatHasRoom` | Yes |
+| `PUBLISH` counts too few | `script_counts_no_far_subscriber.py`, `…AFrozenGatewaysSubscriber`, `…ATransactionKeepsItsOwnCount` | In part |
+| A read passes a subscription | `…AReadPasses` (two); none for a handover or `SCRIPT FLUSH` | [In part](bugs/a-handover-split-one-server-in-two.md) |
+| A pooled caching client misses its own write | none | No |
+| A gateway that goes back keeps a cache stale | none | No |
+| Level 4 tears bare commands, and leaves large writes in doubt | none | Fixed at level 5 |
+| A new name's tokens are higher on the old primary | none | [In part](bugs/an-old-primary-gave-higher-tokens.md) |
+| A moment without an archive is uneven, or wrongly refused | none | [Yes](bugs/open-moment-without-an-archive-follows-clocks.md), and [in part](bugs/a-promotion-spoiled-later-databases.md) |
+| `volatile-ttl` evicts late deadlines | none | No |
+| **Access** | | |
+| A word's hash is guessed freely; guesses block other passwords | `hashed_word_is_guessed_freely.py`, `guesses_block_right_password.py` | [Yes](bugs/long-phrases-were-guessed-freely.md) |
+| A password travels in the clear | `access/password_travels_in_the_clear.py` | [Argued](bugs/tls-was-off-by-default.md) |
+| A limited user takes resources, or passes for a gateway | `access/limited_users_share_a_cluster.py`; none for the second | [In part](bugs/limit-any-user-passes-for-a-gateway.md) |
+| A deleted value outlasts `history-age` | `access/deleted_value_*.py`, `…ADeletedValueStays` (two) | [In part](bugs/limit-deleted-values-out-of-reach.md) |
+| The audit trail misnames two operations | none | [In part](bugs/a-databases-flush-left-no-trail.md) |
+| A gateway of v0.4.0 hands over scripts with no owners | none | No |
+| **Outages and delays** | | |
+| A fill hangs, or a failing source keeps the turn | `…APartitionThatServesWaits`; none for the second | [In part](bugs/a-failing-source-kept-the-turn.md) |
+| Two slow disks stop their partitions, or hide each other | `scale/two_slow_disks_*.py`, `scale/a_second_slow_disk_*.py` | Trial patches held, and were not tested further |
+| A slow node is left behind, and then needed | `scale/a_slow_node_is_left_behind_*.py` | No |
+| A node out of descriptors is not replaced | `node_out_of_descriptors_is_never_replaced.py` | No |
+| A copy with no room holds up a drain | none | [No; a choice](bugs/a-short-disk-flapped-roles-and-gave-history-up.md) |
+| A burst fails a live node over | `burst_fails_a_live_node_over.py` | [Yes](pulse.md) |
+| Nodes without a vote are failed with their upstream | `scale/nodes_without_a_vote_*.py` | A trial patch held on seven cores, but not on three |
+| Restarts beside dead voters stop the cluster | `two_of_three_restart_beside_a_dead_node.py`, `restart_stops_a_bare_majority.py` | Yes |
+| Starved large clusters are slow, and change controller | `…AStreamWaitsOverFive`, `…StarvedNodesKeepChanging` | [Yes](fleet.md) |
+| There, a dead controller's partitions wait | `scale/a_successor_is_deposed_*.py` | A trial patch still needed 30 s |
+| A half-starved node is never found slow | `…ANodeWhoseWorkersAlone` | Yes |
+| Direct clients wait for a frozen node | none | No |
+| **Needless errors** | | |
+| A node that slows, stalls or starves leaves writes in doubt | `scale/a_node_that_slows_*.py`, `…ANodeThatSuddenlyGetsSlow`, `…ARollingRestart` | [Yes](many-links.md); a trial patch held for the first |
+| So do slow syncs, or a late start | `slow_syncs_leave_plain_writes_in_doubt.py`, `…AWriteThatIsOnlySlow`, `…ATransactionWhoseSaves` | [Yes](bugs/late-write-met-a-young-script.md) |
+| Scripts and large reads time out | `scripts_outlast_the_timeout.py`, `large_mgets_time_out.py` | Yes |
+| Messages wait behind slow work | `a_message_keeps_writes_behind_a_burst.py`, `…MailWaitsBehind` | In part |
+| Transactions that borrow one key are refused | `…TransactionsThatBorrowOneLargeKey` | [In part](shared-loans.md) |
+| Large bare commands are refused together | `large_bare_commands_are_refused_together.py` | [In part](bugs/a-large-bare-command-never-ran.md) |
+| A bundle's slow members fail together | none | [In part](bugs/a-bundle-outlasted-the-timeout.md) |
+| Batches pass for a flood, and dead links for a crowd | none | In part, for [the first](bugs/a-batch-was-taken-for-a-flood.md) and [the second](bugs/closed-links-made-a-crowd.md) |
+| Unread replies cost refusals or doubt | none | No; [a fix's price](bugs/shed-client-sent-its-writes-again.md) |
+| A transaction that has waited meets an outage | none | [Yes](rivals-and-faults.md) |
+| An evicted id leaves a write in doubt | `…AWriteWhoseIDWasEvicted` | No |
+| `FLUSHALL` leaves other writes in doubt | `flushall_leaves_others_in_doubt.py` | No |
+| A bare write in doubt holds up healthy partitions | `…ABareWriteInDoubt` | [In part](many-links.md#a-bare-write-in-doubt) |
+| Stuck partitions hold back large writes | `stuck_partition_holds_back_large_writes.py` | No |
+| **Stalls and closed connections** | | |
+| Clients that do not read stop large pops | `…ClientsThatDoNotRead` | In part |
+| A handover closes TLS, and a crash subscribers | `supervised/handover_closes_tls.py`; none for the second | No |
+| A first `SUBSCRIBE` is closed in an outage | `first_subscribe_goes_unanswered.py` | Yes |
+| A gateway that is short of descriptors stalls | none | [In part](bugs/consumers-used-up-a-gateways-descriptors.md) |
+| An early `SIGHUP` kills a gateway | none | No |
+| **Memory and disks** | | |
+| A snapshot keeps old values without limit | `memory/backup_makes_*.py` | No |
+| A returning node holds a database twice | `memory/returning_node_*.py` | No |
+| A full cache's copy is not rebuilt | `memory/full_cache_*.py`, `memory/cache_makes_no_room_*.py` | No |
+| A rebuild or steady writes outrun eviction | `memory/rebuild_beside_*.py`, `memory/full_node_*.py` | No |
+| Tracking and scripts outgrow a small gateway | none | No |
+| A trail grows while an element is owed | none | [In part](bugs/a-trail-grew-without-limit.md) |
+| Fills of huge values outgrow a small node | `fills_of_huge_values_outgrow_a_small_node.py` | Yes |
+| A burst of loans gets `OOM` | `…ABurstOfLoans` | No |
+| A dead gateway's replies crowd a node | `crowded_node_refuses_a_long_reply.py` | In part |
+| A node with a full disk stays out | `starved_node_needs_half_deleted.py`, `…AVoterWithNoRoom`, `…AQuotaThatLeaves` | In part |
+| **Consumers and tools** | | |
+| Each client holds a large change | `consumers/each_client_holds_a_large_change.py` | In part |
+| Old consumers get whole bitmaps, or stop at a stream | `whole_bitmap_for_each_bit.py`, `consumers/redis_stream_*.py` | [Argued](bugs/consumer-stopped-at-an-unsupported-change.md) |
+| A failing sink gets a list as one batch | `…ASinkThatKeepsFailing` | No |
+| A stream is silent for a dead node's history | `…AStreamIsSilent` | No; a choice |
+| An archive's lost marks pass for good | `archive/marks_outlive_*.py` | In part |
+| An old archiver stops marking | none | No |
+| Sets of snapshots pile up | none | [In part](bugs/open-gaps-pile-up-snapshots.md) |
+| A promotion rewinds names, and failing back copies all | none | [No](standby.md#what-is-left) |
+| A backup's sizes disagree | none | No |
+| **Speed** | | |
+| An archive leaves its link idle | `keepup/archive_leaves_its_link_idle.py` | A trial with 64 readers was quicker, in nearly three times the memory |
+| A few nodes send a whole rebuild | `scale/a_few_nodes_*.py` | No |
+| More workers track fewer keys | none | No |
+| [Targets are missed](../docs/performance.md) | none | Yes |
+| **Unlike Valkey** | | |
+| A dumped stream crashes another server | `dump_misleads_an_older_server.py` | Only for [the way back](bugs/the-way-back-sent-newer-redis-a-bad-stream.md) |
+| A large forwarded write is refused | `large_reply_to_a_*.py` | Yes |
+| Powers, and lengths of tables with holes, differ | `power_differs_from_valkey.py`, `length_of_a_list_with_holes.py` | In part |
+| Some options are ignored or refused, and some figures differ | `restore_ignores_idletime.py`, `client_kill_refuses_maxage.py`; none for the rest | No |
+| **[Not traced](../docs/known-issues.md#not-traced)** | none | No |
+
+The other cases in `e2e/known` show [limits](../docs/limits.md). Not all of those have a proof that no fix is possible.
