@@ -11,7 +11,9 @@ import (
 // Eviction goes round the table, whose order is random. It takes a sample of the keys that come next, and evicts the
 // worst few of those. That reads only slots and their notes, which lie together. journal/eviction.md has the hit ratios.
 const (
-	leastSample  = 256
+	fullSample = 256
+	// Where few keys may go, a sample ends sooner. But the worst of less than leastSample could be any key.
+	leastSample  = 64
 	evictedShare = 16 // one of so many in a sample may go
 )
 
@@ -47,21 +49,54 @@ func (tx *Tx) EvictKeys(bytes int64) (evicted int64) {
 	return evicted
 }
 
-// takeSample reads whole segments, and none twice. Its cost is the slots that it has read.
+// takeSample reads whole segments, and none twice. Its cost is the slots that it has read. It gives up, with no sample,
+// if it meets many groups whose deadlines have gone. Later ones pass over those.
 func (tx *Tx) takeSample(budget int) (sample []candidate, cost int) {
 	c, t := tx.store.cache, tx.store.keys
-	sample, all := c.sample[:0], c.policy.TakesAllKeys()
-	for passed := uint64(0); passed < placeCount && len(sample) < leastSample && cost < budget; {
-		g := t.segmentAt(c.place)
-		for i, s := range g.slots() {
-			if s.tagged != 0 && (all || s.deadline != 0) {
-				sample = append(sample, candidate{s.entry(), c.worth(g, i, tx.now)})
+	c.sample = c.sample[:0]
+	for passed, read := uint64(0), 0; passed < placeCount && len(c.sample) < fullSample && (cost < budget || len(c.sample) < leastSample); {
+		if read >= sweepBudget {
+			return nil, cost
+		}
+		g, slots := t.segmentAt(c.place), 0
+		if c.policy.TakesAllKeys() {
+			slots = c.sampleAll(g, tx.now)
+		} else if g.soonest != never {
+			slots = c.sampleExpiring(g, tx.now)
+		}
+		c.place, passed = g.end(c.place)%placeCount, passed+g.span()
+		read, cost = read+slots, cost+max(slots, segmentCost)
+	}
+	return c.sample, cost
+}
+
+// sampleAll adds a segment's keys to the sample, and returns how many slots it has read.
+func (c *cache) sampleAll(g *segment, nowMs int64) (read int) {
+	for i, s := range g.slots() {
+		if s.tagged != 0 {
+			c.sample = append(c.sample, candidate{s.entry(), c.worth(g, i, nowMs)})
+		}
+	}
+	return int(g.size)
+}
+
+// sampleExpiring does that for those with a deadline. It finds them by the bounds of expiry.go, which it makes exact.
+func (c *cache) sampleExpiring(g *segment, nowMs int64) (read int) {
+	slots := g.slots()
+	for group, bound := range &g.groups {
+		if bound == never {
+			continue
+		}
+		g.groups[group], read = never, read+groupSlots
+		for i := group * groupSlots; i < min((group+1)*groupSlots, len(slots)); i++ {
+			if s := slots[i]; s.deadline != 0 {
+				c.sample = append(c.sample, candidate{s.entry(), c.worth(g, i, nowMs)})
+				g.groups[group] = min(g.groups[group], s.deadline)
 			}
 		}
-		c.place, passed, cost = g.end(c.place)%placeCount, passed+g.span(), cost+int(g.size)
 	}
-	c.sample = sample
-	return sample, cost
+	g.soonest = slices.Min(g.groups[:])
+	return read
 }
 
 func (c *cache) worth(g *segment, i int, nowMs int64) int64 {
