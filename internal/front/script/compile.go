@@ -29,6 +29,7 @@ func compile(source []byte) (*Script, error) {
 	if s.proto, err = codegen.Compile(body, chunkName, fixedNames); err != nil {
 		return nil, refusal("Error compiling script (new function): " + err.Error())
 	}
+	s.bytes = len(source) + s.proto.Bytes()
 	s.MayPublish = !s.NoWrites && mayPublish(body)
 	s.MayPop = !s.NoWrites && namesAPop(body)
 	return s, nil

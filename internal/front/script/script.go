@@ -38,6 +38,7 @@ type Script struct {
 
 	digest digest
 	proto  *codegen.Proto
+	bytes  int         // of memory, with its source
 	used   atomic.Bool // since the cache last looked for a script to drop
 }
 

@@ -10,16 +10,22 @@ import (
 const (
 	maxCachedScripts     = 1024
 	maxCachedSourceBytes = 8 << 20
+	// Compiled, a script can take 15 times its source. So a shelf's memory has a bound too, which is between these.
+	leastShelfBytes, mostShelfBytes = 8 << 20, 32 << 20
 )
 
 // shelf chooses which scripts to drop.
 type shelf struct {
 	order  []*Script // the next to be dropped first
-	bytes  int
+	all    load
 	loaded map[Owner]load
 }
 
-type load struct{ scripts, bytes int }
+type load struct{ scripts, sourceBytes, bytes int }
+
+func (l load) with(s *Script, sign int) load {
+	return load{l.scripts + sign, l.sourceBytes + sign*len(s.Source), l.bytes + sign*s.bytes}
+}
 
 func (s *Script) loader() Owner { return cmp.Or(s.Owner, Unlimited) }
 
@@ -31,19 +37,22 @@ func (f *shelf) add(s *Script) {
 }
 
 func (f *shelf) count(s *Script, sign int) {
-	l := f.loaded[s.loader()]
-	l.scripts, l.bytes, f.bytes = l.scripts+sign, l.bytes+sign*len(s.Source), f.bytes+sign*len(s.Source)
+	l := f.loaded[s.loader()].with(s, sign)
+	f.all = f.all.with(s, sign)
 	if f.loaded[s.loader()] = l; l.scripts == 0 {
 		delete(f.loaded, s.loader())
 	}
 }
 
 // makeRoom drops scripts until one more fits.
-func (f *shelf) makeRoom(sourceBytes int, dropped func(*Script)) {
+func (f *shelf) makeRoom(s *Script, shelfBytes int, dropped func(*Script)) {
 	if len(f.order) >= maxCachedScripts {
 		dropped(f.dropOne(func(l load) int { return l.scripts }))
 	}
-	for f.bytes+sourceBytes > maxCachedSourceBytes {
+	for f.all.sourceBytes+len(s.Source) > maxCachedSourceBytes {
+		dropped(f.dropOne(func(l load) int { return l.sourceBytes }))
+	}
+	for f.all.bytes+s.bytes > shelfBytes && len(f.order) > 0 {
 		dropped(f.dropOne(func(l load) int { return l.bytes }))
 	}
 }

@@ -1,6 +1,10 @@
 package codegen
 
-import lua "github.com/yuin/gopher-lua"
+import (
+	"unsafe"
+
+	lua "github.com/yuin/gopher-lua"
+)
 
 // Proto is a compiled function. It never changes, so many threads may run it at once.
 type Proto struct {
@@ -13,6 +17,22 @@ type Proto struct {
 	Parameters, Registers int
 	Variadic              bool
 }
+
+// Bytes is about the memory that it takes, with the functions inside it.
+func (p *Proto) Bytes() int {
+	const boxBytes = 16 // of a constant's value
+	bytes := int(unsafe.Sizeof(*p)) + room(p.Code) + room(p.Lines) + room(p.Constants) + room(p.Functions) + room(p.Upvalues)
+	for _, k := range p.Constants {
+		text, _ := k.(lua.LString)
+		bytes += boxBytes + len(text)
+	}
+	for _, f := range p.Functions {
+		bytes += f.Bytes()
+	}
+	return bytes
+}
+
+func room[T any](s []T) int { return cap(s) * int(unsafe.Sizeof(s[0])) }
 
 // Upvalue says where a closure finds a variable of the function that makes it: in a register, or among that one's upvalues.
 type Upvalue struct {
