@@ -332,7 +332,7 @@ func TestAnotherLoginEmptiesTheCacheAndResetEndsTracking(t *testing.T) {
 }
 
 func TestAFullTableInvalidatesItsOldestKeys(t *testing.T) {
-	w := newWorld(t, gateway.Config{Workers: 32}) // which leaves each a mebibyte
+	w := newWorld(t, gateway.Config{BufferBytes: 2 << 20}) // which leaves a mebibyte
 	c, padding := w.dial().tracks(""), strings.Repeat("x", 60<<10)
 	for i := range 16 {
 		c.says(fmt.Sprint("GET ", i, padding), "_")

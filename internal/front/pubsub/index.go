@@ -11,7 +11,8 @@ import (
 // Index finds who is subscribed to a message. The zero value is empty.
 type Index[T any] struct {
 	entries  [len(Kinds)]map[string]*Entry[T]
-	patterns []*Entry[T] // only ever appended to or replaced, so that Candidates can share it. A few may have no members.
+	peaks    [len(Kinds)]int // of those
+	patterns []*Entry[T]     // only ever appended to or replaced, so that Candidates can share it. A few may have no members.
 	// searchers is the weight of the patterns that may read the whole of a name.
 	searchers int
 }
@@ -79,8 +80,10 @@ func (x *Index[T]) Remove(m *Member[T]) {
 		return
 	}
 	x.searchers -= e.searching
+	delete(x.entries[e.Kind], e.Name)
+	x.entries[e.Kind] = Shrunk(x.entries[e.Kind], &x.peaks[e.Kind])
 	// To replace the list each time would make dropping many patterns take seconds.
-	if delete(x.entries[e.Kind], e.Name); len(x.patterns) > x.Len(Pattern)+x.Len(Pattern)/8 {
+	if len(x.patterns) > x.Len(Pattern)+x.Len(Pattern)/8 {
 		x.patterns = slices.DeleteFunc(slices.Clone(x.patterns), func(other *Entry[T]) bool { return len(other.Members) == 0 })
 	}
 }

@@ -76,5 +76,8 @@ func (b *budget) held(as holding) int64 { return b.bytes[as].Load() }
 // used is what counts against the limit.
 func (b *budget) used() int64 { return b.held(sheddable) + b.held(remnants) }
 
+// trackingRoom is the memory for tracked keys. They give way to buffers, since to forget one costs only a read.
+func (b *budget) trackingRoom() int64 { return max((b.limit-b.used())/2, b.limit/16) }
+
 // isScarce reports that memory is short, and that shedding more clients may not free it.
 func (b *budget) isScarce() bool { return b.held(remnants) > 0 && b.used() > b.limit }

@@ -398,7 +398,7 @@ func (c *client) sleep(deadline host.Instant) {
 func (c *client) memory() int {
 	bytes := c.heldBytes + cap(c.out.Buf)
 	if !c.plain {
-		bytes += c.multi.bytes() + c.pop.bytes()
+		bytes += c.multi.bytes() + c.pop.bytes() + c.tracker.bytes()
 	}
 	if input := c.Socket.InputBytes(); input > c.Socket.KeptBytes() {
 		bytes += input
@@ -473,7 +473,8 @@ func (c *client) charge(bytes int) {
 		return
 	}
 	c.charged, c.chargedAs = charged, c.holding()
-	switch greediest := c.worker.Hall.budget.charge(c, c.chargedAs, charged); {
+	greediest := c.worker.Hall.budget.charge(c, c.chargedAs, charged)
+	switch c.worker.Hall.tracked.Fit(); {
 	case greediest == nil:
 	case greediest.worker == c.worker:
 		greediest.shed()

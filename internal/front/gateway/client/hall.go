@@ -12,6 +12,7 @@ import (
 	"example.com/baton/internal/front/gateway/link"
 	"example.com/baton/internal/front/gateway/moving"
 	"example.com/baton/internal/front/gateway/report"
+	"example.com/baton/internal/front/gateway/tracking"
 	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/front/script"
 	"example.com/baton/internal/platform/allowance"
@@ -31,6 +32,7 @@ type Hall struct {
 	Roster    conn.Roster[*client]
 	saidShort atomic.Bool // it has logged that consumers take seats
 	budget    budget
+	tracked   *tracking.Room
 	uploads   *allowance.Allowance
 	Office    pubsub.Office
 	Accepted  atomic.Uint64
@@ -53,6 +55,7 @@ func NewHall(p *base.Process, scripts *script.Cache, seats int) *Hall {
 	g := &Hall{Process: p, Scripts: scripts, uploads: allowance.New(p.Config.BufferBytes)}
 	g.Roster.SetLimit(seats)
 	g.budget.limit = p.Config.BufferBytes
+	g.tracked = tracking.NewRoom(g.budget.trackingRoom)
 	g.Cluster.Start(p.Config.Nodes, p.Config.Peers, p.Config.Cluster)
 	g.plainPort, g.clusterPort = newPlainPort(g), newClusterPort(g)
 	return g

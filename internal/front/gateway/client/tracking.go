@@ -25,6 +25,8 @@ import (
 const (
 	// A command or transaction with more than maxUses keys is followed by a null instead.
 	maxUses = 4096
+	// keptUses is for how many a connection keeps room.
+	keptUses = 32
 	// resumePoll is how often a client that has moved looks whether its tracking can go on.
 	resumePoll = 5 * time.Millisecond
 
@@ -62,7 +64,7 @@ func (w *Worker) tableOf(a *queue.Account) *tracking.Table {
 		if w.tables == nil {
 			w.tables = map[*queue.Account]*tracking.Table{}
 		}
-		w.tables[a] = tracking.NewTable(&a.Nodes)
+		w.tables[a] = tracking.NewTable(&a.Nodes, w.Hall.tracked)
 	}
 	return w.tables[a]
 }
@@ -73,6 +75,14 @@ func (c *client) needTracker() *tracker {
 		c.tracker = &tracker{client: c}
 	}
 	return c.tracker
+}
+
+// bytes is its part in the client's memory. It accepts nil.
+func (t *tracker) bytes() int {
+	if t == nil {
+		return 0
+	}
+	return t.reader.Bytes() + t.relayed.Bytes()
 }
 
 // tracks reports whether the client may have cached something.
@@ -372,7 +382,9 @@ func (t *tracker) applyUses() {
 			r.Read(database, u.key)
 		}
 	}
-	t.uses, t.blocked = slices.Delete(t.uses, 0, len(t.uses)), false
+	if t.uses, t.blocked = slices.Delete(t.uses, 0, len(t.uses)), false; cap(t.uses) > keptUses {
+		t.uses = nil
+	}
 }
 
 // noteOwnWrite is given a request that a node has just answered.
@@ -439,6 +451,10 @@ func (t *tracker) finish() {
 	}
 	if t.target != nil || c.out.Unsent() < smallBytes || !c.Socket.Full() { // or they wait where their number is bounded
 		t.give()
+	}
+	if b := &c.worker.Hall.budget; t.bytes() >= smallBytes && b.used() > b.limit/2 { // well before anyone is closed for them
+		t.reader.Forget()
+		t.relayed.Forget()
 	}
 }
 

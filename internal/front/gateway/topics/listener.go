@@ -55,6 +55,7 @@ type listener struct {
 // feed is a listener's reading of one partition.
 type feed struct {
 	topics map[pubsub.Topic]bool // whose only source it is
+	peak   int                   // of their number
 	keys   int                   // of them, those of key events
 
 	told  []*link.Link // whose nodes know them
@@ -135,6 +136,7 @@ func (l *listener) list(t pubsub.Topic) {
 		if f.topics == nil {
 			f.topics = map[pubsub.Topic]bool{}
 		}
+		f.topics = pubsub.Shrunk(f.topics, &f.peak)
 		topics, keyTopics = f.topics, &f.keys
 	}
 	before := len(topics)

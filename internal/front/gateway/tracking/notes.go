@@ -10,7 +10,7 @@ import (
 )
 
 // Past so many bytes, a null takes the place of the invalidations that wait for one connection. Those of reads may have more,
-// since the table bounds them too. Each counts noteBytes besides its key.
+// since a table that ends may owe them all at once. Each counts noteBytes besides its key.
 const maxReadNoteBytes, maxBroadcastNoteBytes, noteBytes = 8 << 20, 256 << 10, 40
 
 // aheadTime is how long an invalidation waits for its turn before it is sent ahead as well. The client may already have the
@@ -66,6 +66,16 @@ func (n *notes) empty(b *batch) {
 		n.bytes -= noteBytes + len(k.key)
 	}
 	b.keys = nil
+}
+
+// Forget puts a null in the place of all that are waiting. It accepts a nil reader.
+func (r *Reader) Forget() {
+	for i := 0; r != nil && i < len(r.batches); i++ {
+		if b := &r.batches[i]; !b.null {
+			r.empty(b)
+			b.null, b.sent = true, 0
+		}
+	}
 }
 
 // Pass says that a marked reply is in the output. It accepts a nil reader.

@@ -34,6 +34,7 @@ type Reader struct {
 	conn  Conn
 	// places has its place among the readers of each of its entries, which are either all keys or the prefixes.
 	places    map[*entry]int
+	peak      int // of those
 	prefixes  []*entry
 	broadcast bool
 	noLoop    bool
@@ -61,13 +62,21 @@ func (r *Reader) End() {
 // Idle reports that it tracks nothing, and is owed nothing.
 func (r *Reader) Idle() bool { return len(r.places)+len(r.batches) == 0 }
 
+// Bytes is the memory that it holds beside the Room's. It accepts a nil reader.
+func (r *Reader) Bytes() int {
+	if r == nil {
+		return 0
+	}
+	return r.bytes + len(r.prefixes)*readBytes
+}
+
 // SetMode says whether it tracks prefixes and not reads, and whether it is to hear nothing of its own writes.
 func (r *Reader) SetMode(broadcast, noLoop bool) { r.broadcast, r.noLoop = broadcast, noLoop }
 
 func (r *Reader) join(e *entry) {
 	if _, joined := r.places[e]; !joined {
 		r.places[e], e.readers = len(e.readers), append(e.readers, r)
-		r.table.reads++
+		e.countRead(1)
 	}
 }
 
@@ -76,10 +85,13 @@ func (r *Reader) leave(e *entry) {
 	e.readers[place] = e.readers[last]
 	e.readers[place].places[e] = place
 	delete(r.places, e)
-	e.table.reads--
+	r.places = pubsub.Shrunk(r.places, &r.peak)
+	e.countRead(-1)
 	if e.readers = slices.Delete(e.readers, last, last+1); last == 0 {
 		e.readers = nil
 		e.moveTo(&e.table.idle)
+	} else if last < cap(e.readers)/4 {
+		e.readers = slices.Clone(e.readers)
 	}
 }
 
@@ -187,9 +199,7 @@ func (r *Reader) Read(database int, key []byte) {
 	case !r.broadcast:
 		r.join(e)
 		e.moveTo(&t.read)
-		for t.reads > maxReads/t.nodes.Config.Workers && t.read.Len() > 0 {
-			t.read.Front().Value.(*entry).cancel()
-		}
+		t.makeRoom()
 	}
 }
 

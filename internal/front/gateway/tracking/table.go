@@ -28,10 +28,6 @@ import (
 )
 
 const (
-	// A gateway's workers share these limits for each user. The nodes hold the keys too, which is why there are fewer of those.
-	maxKeyBytes, maxReads = 32 << 20, 2 << 20
-	// entryBytes is what a key counts for besides its name.
-	entryBytes = 256
 	// idleTime is how long a key that has no readers is still watched, so that a busy one's reads never wait.
 	idleTime = 5 * time.Second
 	// WaitTime is the longest that a command waits for its watches.
@@ -45,10 +41,11 @@ type Table struct {
 	nodes   *link.Nodes
 	task    *loop.Task
 	entries map[pubsub.Topic]*entry
+	peak    int // of those
 	// Each entry of a key is in one of these, oldest first. That of a prefix is only ever in idle.
-	idle, read   list.List
-	bytes, reads int
-	waiting      []*loop.Task // for a watch
+	idle, read      list.List
+	memory, onNodes share
+	waiting         []*loop.Task // for a watch
 }
 
 // entry is a key or a prefix.
@@ -64,9 +61,10 @@ type entry struct {
 }
 
 // NewTable returns an empty one.
-func NewTable(a *link.Nodes) *Table {
+func NewTable(a *link.Nodes, room *Room) *Table {
 	t := &Table{nodes: a, entries: map[pubsub.Topic]*entry{}}
-	t.task = a.NewTask(t.endIdle)
+	t.task = a.NewTask(t.tend)
+	room.admit(t)
 	return t
 }
 
@@ -83,26 +81,24 @@ func prefixTopic(prefix []byte) pubsub.Topic {
 
 func (e *entry) isPrefix() bool { return e.topic.Kind == pubsub.Pattern }
 
-func (e *entry) bytes() int {
-	if e.isPrefix() {
-		return 0
-	}
-	return entryBytes + len(e.topic.Name)
-}
-
 // watch returns the entry of a key or prefix, which it makes if need be, or nil if that cannot be watched.
 func (t *Table) watch(topic pubsub.Topic, name []byte) *entry {
 	if e := t.entries[topic]; e != nil {
 		return e
 	}
-	e := &entry{table: t, topic: topic, name: string(name)}
-	for t.bytes+e.bytes() > maxKeyBytes/t.nodes.Config.Workers && t.idle.Len()+t.read.Len() > 0 {
-		t.oldest().end()
+	e := &entry{table: t, topic: topic}
+	if e.isPrefix() {
+		e.name = string(name)
+	} else {
+		e.name = topic.Name[len(topic.Name)-len(name):]
+		e.count(1)
+		t.makeRoom()
 	}
 	if e.watch = topics.NewWatch(t.nodes, topic, e); e.watch == nil {
+		e.count(-1)
 		return nil
 	}
-	t.entries[topic], t.bytes = e, t.bytes+e.bytes()
+	t.entries[topic] = e
 	e.moveTo(&t.idle)
 	return e
 }
@@ -136,6 +132,11 @@ func (e *entry) moveTo(to *list.List) {
 	}
 }
 
+func (t *Table) tend() {
+	t.makeRoom()
+	t.endIdle()
+}
+
 func (t *Table) endIdle() {
 	for range turnEntries {
 		if t.idle.Len() == 0 {
@@ -156,8 +157,10 @@ func (e *entry) end() {
 	e.cancel()
 	e.moveTo(nil)
 	e.watch.End()
-	delete(e.table.entries, e.topic)
-	e.table.bytes -= e.bytes()
+	e.count(-1)
+	t := e.table
+	delete(t.entries, e.topic)
+	t.entries = pubsub.Shrunk(t.entries, &t.peak)
 }
 
 // cancel has a key's readers forget it.
