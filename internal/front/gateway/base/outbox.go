@@ -28,12 +28,17 @@ func (o *Outbox) Unsent() int { return len(o.Buf) - o.Sent }
 
 // Flush writes as much as the socket takes.
 func (o *Outbox) Flush(s *loop.Socket, now host.Instant) (n int, err error) {
+	return o.FlushFirst(o.Unsent(), s, now)
+}
+
+// FlushFirst offers it only so many bytes.
+func (o *Outbox) FlushFirst(bytes int, s *loop.Socket, now host.Instant) (n int, err error) {
 	if len(o.Buf) > KeptOutBytes {
 		o.largeAt = now
 	}
-	n, err = s.Write(o.Buf[o.Sent:])
+	n, err = s.Write(o.Buf[o.Sent:][:bytes])
 	o.Sent += n
-	if o.Blocked = o.Unsent() > 0; o.Unsent() <= o.Sent {
+	if o.Blocked = n < bytes; o.Unsent() <= o.Sent {
 		o.Buf, o.Sent = host.AppendLong(o.Buf[:0], o.Buf[o.Sent:]), 0
 	}
 	return n, err

@@ -11,6 +11,9 @@ func (c *client) Deliver(r *queue.Request, reply []byte) {
 	if c.guess.open && c.parks(r, reply) {
 		return
 	}
+	if r.Writes() && c.worker.Hall.tracked.InUse() {
+		c.tellReaders(r)
+	}
 	c.takeAnswer(r, reply)
 	if len(reply) > smallBytes && !c.Closed() {
 		c.worker.lent.end()

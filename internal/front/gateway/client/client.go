@@ -56,6 +56,7 @@ type client struct {
 	bundle     *bundle // that is open, or nil
 	subscriber *topics.Subscriber
 	tracker    *tracker
+	tellings   []*telling // oldest first
 	changes    *changeRun // nil until it sends one
 	pop        *blockedPop
 	charged    int64
@@ -435,7 +436,13 @@ func (c *client) write(now host.Instant) error {
 	if !c.out.Blocked {
 		c.WroteAt = now
 	}
-	n, err := c.out.Flush(c.Socket, now)
+	bytes := c.out.Unsent()
+	if c.tellings != nil {
+		if bytes = c.sendable(now); bytes == 0 {
+			return nil
+		}
+	}
+	n, err := c.out.FlushFirst(bytes, c.Socket, now)
 	if c.corkedAt, c.batchEnded, c.outputDue = 0, false, host.Never; n > 0 {
 		c.worker.tally.Sent(n)
 		c.noteSent(n)

@@ -71,6 +71,9 @@ func (c *client) awaitsOtherWays(q *queue.Queue) bool {
 }
 
 func (c *client) AwaitMail(q *queue.Queue, r *queue.Request, receipt, reply []byte) {
+	if c.worker.Hall.tracked.InUse() {
+		c.tellReaders(r)
+	}
 	c.logMailed(q, r, receipt, reply)
 	r.Sending = &queue.Sending{Way: q.Way(), Reply: bytes.Clone(reply)}
 	q.Load(r, r.Weight)

@@ -96,13 +96,7 @@ func (r *Request) Abridged() []string {
 	if r.Verb == once.Watch {
 		return command.Abridge(append([][]byte{[]byte("WATCH")}, r.Arguments()...))
 	}
-	var commands [][][]byte
-	for args, ok := r.Arguments(), true; ok && len(args) > 0; {
-		var words [][]byte
-		if words, args, ok = once.CutCommand(args); ok {
-			commands = append(commands, words)
-		}
-	}
+	commands := r.Commands()
 	switch len(commands) {
 	case 0:
 		return []string{r.Spec.Name}
@@ -110,6 +104,17 @@ func (r *Request) Abridged() []string {
 		return command.Abridge(commands[0])
 	}
 	return command.AbridgeTransaction(commands[1 : len(commands)-1]) // without its MULTI and EXEC
+}
+
+// Commands returns those of a read or a write that is not done.
+func (r *Request) Commands() (commands [][][]byte) {
+	for args, ok := r.Arguments(), true; ok && len(args) > 0; {
+		var words [][]byte
+		if words, args, ok = once.CutCommand(args); ok {
+			commands = append(commands, words)
+		}
+	}
+	return commands
 }
 
 // Arguments parses the buffer of a request that is not done.

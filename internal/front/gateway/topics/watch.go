@@ -42,6 +42,13 @@ type assurance struct {
 	dueSince host.Instant // since when an answer has been awaited, or 0
 	byNode   bool         // that answer was a node's, and not the map's word that the database is unused
 	unsure   []*Watch     // of its own topics, those that are later than assured
+	behind   []catchUp    // oldest first
+}
+
+// catchUp waits for the answer to an ask.
+type catchUp struct {
+	serial uint64
+	then   func()
 }
 
 // NewWatch returns nil if the nodes would not take the topic, or there is no map yet.
@@ -76,7 +83,9 @@ func (w *Watch) End() {
 	l, m, isW := w.listener, w.member, func(other *Watch) bool { return other == w }
 	feeds := l.sources(m.Topic)
 	for i := range feeds {
-		feeds[i].watches--
+		if feeds[i].watches--; feeds[i].watches == 0 {
+			feeds[i].caughtUp(l.serial)
+		}
 	}
 	if l.wide[m.Topic] {
 		l.wideWatches = slices.DeleteFunc(l.wideWatches, isW)
@@ -107,6 +116,27 @@ func (w *Watch) Covers(slot int) (covers bool, askedAt host.Instant) {
 	return true, 0
 }
 
+// CatchUp calls then once the owner has been told of all that has been saved in a slot by now, or that it has missed something.
+func (w *Watch) CatchUp(slot int, then func()) {
+	l := w.listener
+	f := &l.feeds[l.nodes.Settings.PartitionOf(slot)]
+	if f.assured == 0 {
+		then()
+		return
+	}
+	l.serial++
+	f.behind = append(f.behind, catchUp{l.serial, then})
+	l.expect(f)
+}
+
+// caughtUp ends the waits up to an ask.
+func (f *feed) caughtUp(ask uint64) {
+	for ; len(f.behind) > 0 && f.behind[0].serial <= ask; f.behind = f.behind[1:] {
+		f.behind[0].then()
+		f.behind[0].then = nil
+	}
+}
+
 // expect has a watched feed ask its node to vouch for it.
 func (l *listener) expect(f *feed) {
 	if f.wanted, f.owed = l.serial, true; f.dueSince == 0 {
@@ -124,6 +154,7 @@ func (l *listener) assure(f *feed, ask uint64) {
 	if f.assured, f.dueSince = max(before, ask), 0; ask < f.wanted {
 		f.dueSince = l.nodes.Now
 	}
+	f.caughtUp(ask)
 	for ; len(f.unsure) > 0 && f.unsure[0].serial <= ask; f.unsure = f.unsure[1:] {
 		f.unsure[0].owner.Assured()
 	}
@@ -162,6 +193,7 @@ func (l *listener) doubt(f *feed) {
 		f.assured = 0
 		l.expect(f)
 		l.tellMissed(f, false)
+		f.caughtUp(l.serial)
 	}
 }
 

@@ -76,7 +76,9 @@ func (r *Reader) SetMode(broadcast, noLoop bool) { r.broadcast, r.noLoop = broad
 func (r *Reader) join(e *entry) {
 	if _, joined := r.places[e]; !joined {
 		r.places[e], e.readers = len(e.readers), append(e.readers, r)
-		e.countRead(1)
+		if e.countRead(1); len(e.readers) == 1 {
+			e.countAsRead(1)
+		}
 	}
 }
 
@@ -89,6 +91,7 @@ func (r *Reader) leave(e *entry) {
 	e.countRead(-1)
 	if e.readers = slices.Delete(e.readers, last, last+1); last == 0 {
 		e.readers = nil
+		e.countAsRead(-1)
 		e.moveTo(&e.table.idle)
 	} else if last < cap(e.readers)/4 {
 		e.readers = slices.Clone(e.readers)

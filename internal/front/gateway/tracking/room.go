@@ -16,6 +16,8 @@ const (
 // Room bounds the tables of all of a gateway's users and workers. Any thread may use it.
 type Room struct {
 	memory pool
+	read   atomic.Int32 // the entries that have readers
+	filter *filter      // of those; made with the first table
 
 	mu    rank.Mutex[rank.Leaf]
 	users map[string]*pool
@@ -37,6 +39,9 @@ func (r *Room) Fit() {
 func (r *Room) admit(t *Table) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.filter == nil {
+		r.filter = new(filter)
+	}
 	user := t.nodes.User
 	if r.users[user] == nil {
 		r.users[user] = &pool{limit: func() int64 { return maxUserBytes }}

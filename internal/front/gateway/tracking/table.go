@@ -17,6 +17,7 @@ import (
 	"container/list"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"example.com/baton/internal/front/command"
@@ -39,6 +40,7 @@ const (
 // Table is the keys and prefixes that one account's clients track.
 type Table struct {
 	nodes   *link.Nodes
+	room    *Room
 	task    *loop.Task
 	entries map[pubsub.Topic]*entry
 	peak    int // of those
@@ -46,6 +48,8 @@ type Table struct {
 	idle, read      list.List
 	memory, onNodes share
 	waiting         []*loop.Task // for a watch
+	entriesRead     atomic.Int32 // that have readers
+	prefixes        []*entry     // among those
 }
 
 // entry is a key or a prefix.
@@ -62,7 +66,7 @@ type entry struct {
 
 // NewTable returns an empty one.
 func NewTable(a *link.Nodes, room *Room) *Table {
-	t := &Table{nodes: a, entries: map[pubsub.Topic]*entry{}}
+	t := &Table{nodes: a, room: room, entries: map[pubsub.Topic]*entry{}}
 	t.task = a.NewTask(t.tend)
 	room.admit(t)
 	return t
