@@ -57,6 +57,6 @@ Delete each line when it is done. [Open bugs](open-bugs.md) has each bug that is
 
 The manual is just under its 50,000 words, with the finer rules in READMEs beside their code. [A newcomer's trial](newcomers-trial.md) covered security, a sink and a backup, and left three small things open. The dashboard's queries are tested, but it has not been opened in Grafana.
 
-[Client-side caching](client-caching.md) has had no run beside an on-sale. It [has had a tester](promises-under-faults.md), but not for `REDIRECT`. `INFO` lacks its fields, and `PUBSUB NUMPAT` counts its prefixes. If a gateway goes back to v0.4.1 after the upgrade's finish, which is not supported, a slow connection from two handovers earlier can reach it with a stale cache.
+[Client-side caching](client-caching.md) has had no run beside an on-sale. It [has had a tester](promises-under-faults.md), but not for `REDIRECT`. `INFO` lacks its fields. If a gateway goes back to v0.4.1 after the upgrade's finish, which is not supported, a slow connection from two handovers earlier can reach it with a stale cache.
 
 [The standby](standby.md#what-is-left) has no `switchover`, no `rejoin`, and no short rollbacks for names. It has passed [a check from outside](standby.md#checked-from-outside) under a light load, but has had no run in the simulator, between real regions, or with clocks apart. On starved cores its mark was 5 to 10 s old at p99, against a target of 1 s, and its cost to the primary is unmeasured.

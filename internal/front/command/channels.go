@@ -18,7 +18,9 @@ type Channels interface {
 	Subscribers(cl *Client, sharded bool, channel []byte) int
 	// Subscribed lists the channels that have any, in order.
 	Subscribed(cl *Client, sharded bool) []string
-	// Topics counts the channels of both kinds that have any, and the patterns.
+	// Patterns counts those that have any.
+	Patterns() int
+	// Topics counts the channels of both kinds and the patterns that the node keeps, also for a gateway's tracking.
 	Topics() (channels, patterns int)
 }
 
@@ -121,10 +123,7 @@ func allChannels(c *Call) int {
 	return channels
 }
 
-func countPatterns(c *Call) {
-	_, patterns := c.Channels.Topics()
-	c.count(patterns)
-}
+func countPatterns(c *Call) { c.count(c.Channels.Patterns()) }
 
 func countSubscribers(sharded bool) func(*Call) {
 	return func(c *Call) {

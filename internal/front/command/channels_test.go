@@ -15,6 +15,7 @@ type noSubscribers struct{}
 func (noSubscribers) Publish(record.Message) (int, string)          { return 0, "" }
 func (noSubscribers) Subscribers(*command.Client, bool, []byte) int { return 0 }
 func (noSubscribers) Subscribed(*command.Client, bool) []string     { return nil }
+func (noSubscribers) Patterns() int                                 { return 0 }
 func (noSubscribers) Topics() (channels, patterns int)              { return 0, 0 }
 
 type manyTopics struct{ noSubscribers }

@@ -177,9 +177,14 @@ func clientSetInfo(c *Call) {
 	}
 }
 
-// clientSwitch serves NO-EVICT and NO-TOUCH. Libraries send them as they connect, so they are accepted.
-func clientSwitch(c *Call) {
+// clientSwitch serves NO-EVICT. Libraries send it as they connect, so it is accepted.
+func clientSwitch(c *Call) { c.setSwitch(new(bool)) }
+
+func clientNoTouch(c *Call) { c.setSwitch(&c.Client.NoTouch) }
+
+func (c *Call) setSwitch(on *bool) {
 	if Is(c.Args[2], "on") || Is(c.Args[2], "off") || c.fail(ErrTextSyntax) {
+		*on = Is(c.Args[2], "on")
 		c.Out.OK()
 	}
 }

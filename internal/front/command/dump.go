@@ -147,11 +147,11 @@ func byPayload(c *Call) int {
 
 func restore(c *Call) {
 	key := c.Args[1]
-	replace, unit, ok := c.restoreOptions()
+	o, ok := c.restoreOptions()
 	if !ok {
 		return
 	}
-	if !replace && c.Tx.Get(key).Exists() {
+	if !o.replace && c.Tx.Get(key).Exists() {
 		c.fail("BUSYKEY Target key name already exists.")
 		return
 	}
@@ -165,7 +165,7 @@ func restore(c *Call) {
 		return
 	}
 	if deadline != 0 {
-		deadline, ok = c.deadline(deadline, unit)
+		deadline, ok = c.deadline(deadline, o.unit)
 	}
 	switch {
 	case !ok:
@@ -176,6 +176,7 @@ func restore(c *Call) {
 		c.fail(errDataFormat)
 	default:
 		c.timeFields(key, d.timed)
+		c.Tx.SetUse(key, o.idleSeconds, o.frequency)
 		c.Out.OK()
 	}
 }
@@ -191,29 +192,34 @@ func (c *Call) timeFields(key, fields []byte) {
 	}
 }
 
-// restoreOptions checks IDLETIME and FREQ and then drops them, since they only guide eviction, for which the key is new.
-func (c *Call) restoreOptions() (replace bool, unit *timeUnit, ok bool) {
-	unit = milliseconds
-	var idle, freq bool
+// restoring is RESTORE's options.
+type restoring struct {
+	replace                bool
+	unit                   *timeUnit
+	idleSeconds, frequency int64 // or -1
+}
+
+func (c *Call) restoreOptions() (o restoring, ok bool) {
+	o = restoring{unit: milliseconds, idleSeconds: -1, frequency: -1}
 	for args := c.Args[4:]; len(args) > 0; args = args[1:] {
 		switch {
 		case Is(args[0], "replace"):
-			replace = true
+			o.replace = true
 		case Is(args[0], "absttl"):
-			unit = unixMilliseconds
-		case len(args) > 1 && (Is(args[0], "idletime") && !freq || Is(args[0], "freq") && !idle):
-			idle, freq, args = !Is(args[0], "freq"), Is(args[0], "freq"), args[1:]
-			switch n, ok := c.integer(args[0]); {
-			case !ok:
-				return false, nil, false
-			case idle && n < 0:
-				return false, nil, c.fail("ERR Invalid IDLETIME value, must be >= 0")
-			case freq && (n < 0 || n > 255):
-				return false, nil, c.fail("ERR Invalid FREQ value, must be >= 0 and <= 255")
+			o.unit = unixMilliseconds
+		case len(args) > 1 && Is(args[0], "idletime") && o.frequency < 0:
+			args = args[1:]
+			if o.idleSeconds, ok = c.integer(args[0]); !ok || o.idleSeconds < 0 {
+				return o, ok && c.fail("ERR Invalid IDLETIME value, must be >= 0")
+			}
+		case len(args) > 1 && Is(args[0], "freq") && o.idleSeconds < 0:
+			args = args[1:]
+			if o.frequency, ok = c.integer(args[0]); !ok || o.frequency < 0 || o.frequency > 255 {
+				return o, ok && c.fail("ERR Invalid FREQ value, must be >= 0 and <= 255")
 			}
 		default:
-			return false, nil, c.fail(ErrTextSyntax)
+			return o, c.fail(ErrTextSyntax)
 		}
 	}
-	return replace, unit, true
+	return o, true
 }

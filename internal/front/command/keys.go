@@ -24,6 +24,8 @@ func del(c *Call) {
 func exists(c *Call) { c.countKeys(c.Tx.Inspect) }
 
 func touch(c *Call) {
+	defer func(was bool) { c.Tx.Untouched = was }(c.Tx.Untouched)
+	c.Tx.Untouched = false
 	c.countKeys(func(key []byte) store.Value {
 		v, _ := c.Tx.Peek(key)
 		return v

@@ -13,6 +13,7 @@ type Portable struct {
 	Proto, Database           int
 	NoDatabase, Tracking      bool
 	Caching                   uint8
+	NoTouch                   bool `json:",omitempty"`
 }
 
 // Portable leaves out the client's rights and subscriptions, and all of its Tracking but OPTIN.
@@ -21,7 +22,7 @@ func (cl *Client) Portable() Portable {
 	return Portable{
 		ID: cl.ID, CreatedMs: cl.CreatedMs, Name: l.Name, LibName: l.LibName, LibVersion: l.LibVersion,
 		User: l.User, Password: cl.Password(), Greeted: l.Greeted, LoggedIn: l.LoggedIn, Proto: l.Proto, Database: l.Database,
-		NoDatabase: cl.noDatabase, Tracking: cl.Tracking.OptIn, Caching: uint8(cl.caching),
+		NoDatabase: cl.noDatabase, Tracking: cl.Tracking.OptIn, Caching: uint8(cl.caching), NoTouch: cl.NoTouch,
 	}
 }
 
@@ -39,6 +40,6 @@ func (cl *Client) Become(p Portable, users auth.Users) (admitted bool) {
 		Name: p.Name, LibName: p.LibName, LibVersion: p.LibVersion, User: p.User, Greeted: p.Greeted, LoggedIn: p.LoggedIn, Proto: p.Proto,
 	})
 	cl.SetDatabase(p.Database)
-	cl.noDatabase = p.NoDatabase
+	cl.noDatabase, cl.NoTouch = p.NoDatabase, p.NoTouch
 	return true
 }

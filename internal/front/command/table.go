@@ -228,7 +228,7 @@ func table() []group {
 				local("LIST [TYPE type | ID id ... | OLDPASSWORD]", -2, clientList, "Describes this node's connections. Without the admin right, only the user's own."),
 				session("MAINT_NOTIFICATIONS ON | OFF [option value ...]", -3, "Pushes SMIGRATED when a node is failed over.").outsideMulti(),
 				local("NO-EVICT ON | OFF", 3, clientSwitch, "Does nothing."),
-				local("NO-TOUCH ON | OFF", 3, clientSwitch, "Does nothing: reads still count as uses."),
+				local("NO-TOUCH ON | OFF", 3, clientNoTouch, "Keeps this connection's commands, but for TOUCH, from counting as uses of a cache's keys."),
 				local("SETINFO LIB-NAME name | LIB-VER version", 4, clientSetInfo, "Names this connection's library."),
 				local("SETNAME name", 3, clientSetName, "Names this connection."),
 				local("TRACKING ON | OFF [REDIRECT id] [BCAST] [PREFIX prefix ...] [OPTIN | OPTOUT] [NOLOOP]", -3, clientTracking, "Tells of changes to the keys that the client caches. It needs a gateway."),

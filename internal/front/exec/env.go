@@ -112,6 +112,7 @@ type Audience interface {
 	AudienceOf(*record.Message) int
 	Subscribers(cl *command.Client, sharded bool, channel []byte) int
 	Subscribed(cl *command.Client, sharded bool) []string
+	Patterns() int
 	Topics() (channels, patterns int)
 }
 

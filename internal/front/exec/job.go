@@ -50,6 +50,7 @@ type Job struct {
 	Tagged   bool                // it came on a link
 	Numbered *partition.Numbered // if it is such a write
 	MaxReply int                 // or 0; a job with a longer one is undone
+	NoTouch  bool                // its lookups count as no uses of a cache's keys
 	Unlogged *bool               // of a numbered read: whether its reply turned out too long to log
 	Owed     bool                // it publishes for a transaction that is saved, and so cannot be refused for lack of room
 	Stamp    *record.Stamp       // of that message, if it comes from a partition's outbox
@@ -122,7 +123,7 @@ func (j *Job) clone() *Job {
 	clone := &Job{
 		Steps: slices.Clone(j.Steps), Slot: j.Slot, Exec: j.Exec, Access: j.Access, Tagged: j.Tagged, Numbered: j.Numbered,
 		Unlogged: j.Unlogged, Owed: j.Owed, Stamp: j.Stamp, Mails: j.Mails, Watched: j.Watched, dueKeys: j.dueKeys,
-		Part: j.Part, Declared: j.Declared, MaxReply: j.MaxReply, Watches: slices.Clone(j.Watches), found: j.found,
+		Part: j.Part, Declared: j.Declared, MaxReply: j.MaxReply, NoTouch: j.NoTouch, Watches: slices.Clone(j.Watches), found: j.found,
 	}
 	if j.Tagged {
 		for i := range clone.Steps {
@@ -211,7 +212,7 @@ func (j *Job) run(call *command.Call, t *partition.Txn, steps int) error {
 	}
 	defer func() { call.Tx = nil }() // or a later TIME would tell this job's time
 	if t != nil {
-		if call.Tx = t.Tx; !quick {
+		if call.Tx, t.Tx.Untouched = t.Tx, j.NoTouch; !quick {
 			t.Tx.TakeTime()
 		}
 		for _, key := range j.dueKeys { // first, or more would fall due during the work that is thrown away

@@ -169,5 +169,8 @@ func (x *Executor) isHome(sharded bool, channel []byte) bool {
 	return m != nil && m.Entries[m.PartitionOf(pubsub.Home(sharded, channel))].Active.Node == x.Env.Self()
 }
 
+// Patterns implements command.Channels.
+func (x *Executor) Patterns() int { return x.Env.Audience.Patterns() }
+
 // Topics implements command.Channels.
 func (x *Executor) Topics() (channels, patterns int) { return x.Env.Audience.Topics() }

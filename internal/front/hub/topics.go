@@ -165,6 +165,13 @@ func (h *Hub) Subscribed(cl *command.Client, sharded bool) []string {
 	return slices.DeleteFunc(names, func(name string) bool { return pubsub.Topic{Kind: kind, Name: name}.Refusal(cl.Limits) != "" })
 }
 
+// Patterns is as in command.Channels.
+func (h *Hub) Patterns() int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.index.SubscribedPatterns()
+}
+
 // Topics is as in command.Channels.
 func (h *Hub) Topics() (channels, patterns int) {
 	h.mu.Lock()

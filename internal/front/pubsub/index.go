@@ -49,6 +49,16 @@ func (x *Index[T]) Find(t Topic) *Entry[T] { return x.entries[t.Kind][t.Name] }
 // Len counts the topics of a kind.
 func (x *Index[T]) Len(k Kind) int { return len(x.entries[k]) }
 
+// SubscribedPatterns counts those that have a subscriber, and not only members that stand for none.
+func (x *Index[T]) SubscribedPatterns() (count int) {
+	for _, e := range x.patterns {
+		if e.Subscribers > 0 {
+			count++
+		}
+	}
+	return count
+}
+
 // Names lists the topics of a kind, in any order.
 func (x *Index[T]) Names(k Kind) []string { return slices.Collect(maps.Keys(x.entries[k])) }
 

@@ -44,6 +44,9 @@ type Tx struct {
 	met    record.Index
 	guests *Guests // between Host and Evict
 
+	// Untouched, if it is set after Begin, keeps lookups from counting as uses of their keys (uses.go).
+	Untouched bool
+
 	// Limit, if it is set after Begin, is the store's own limit on memory (room.go).
 	Limit        int64
 	bytesAtBegin int64
@@ -63,7 +66,7 @@ func (s *Store) Begin(nowMs int64, buf []byte) *Tx {
 	tx.overdraft = s.overdraft
 	s.cache.forgetUncounted()
 	tx.Usage, tx.Limit, tx.bytesAtBegin, tx.refused, tx.gapBytes = Usage{}, 0, s.Bytes(), false, 0
-	tx.loggedWhole, tx.hiddenMs, tx.passedMs, tx.Held, tx.met, tx.Told = nil, 0, 0, nil, 0, nil
+	tx.loggedWhole, tx.hiddenMs, tx.passedMs, tx.Held, tx.met, tx.Told, tx.Untouched = nil, 0, 0, nil, 0, nil, false
 	return tx
 }
 
@@ -247,7 +250,7 @@ func (tx *Tx) lookUp(key []byte, withFields bool) position {
 	} else if tx.store.deadlines != nil && withFields && tx.fieldsMayBeDue() {
 		p = tx.expireDueFields(p, key)
 	}
-	if tx.store.cache != nil && !tx.replaying {
+	if tx.store.cache != nil && !tx.replaying && !tx.Untouched {
 		tx.noteLookup(p, key)
 	}
 	return p

@@ -172,6 +172,20 @@ func (s *Store) setUse(p position, u use) {
 	p.segment.uses()[p.index] = u
 }
 
+// SetUse notes that a key has been idle for so long, or under allkeys-lfu has a frequency. Below 0, each says nothing.
+func (tx *Tx) SetUse(key []byte, idleSeconds, frequency int64) {
+	const longestIdleSeconds = 100 * 24 * 3600 // which leaves a note months before it wraps round
+	s := tx.store
+	switch c := s.cache; {
+	case c == nil || !s.find(key).value().Exists(): // as when its write was refused
+	case c.counts && frequency >= 0:
+		c.uncounted = slices.DeleteFunc(c.uncounted, func(k hashedKey) bool { return bytes.Equal(k.key, key) })
+		s.setUse(s.find(key), c.fresh(tx.now)&^0xff|use(frequency))
+	case !c.counts && idleSeconds >= 0:
+		s.setUse(s.find(key), c.fresh(tx.now-min(idleSeconds, longestIdleSeconds)*1000))
+	}
+}
+
 // Inspect is Peek for a command that does not count as a use of the key.
 func (tx *Tx) Inspect(key []byte) Value {
 	c := tx.store.cache

@@ -205,7 +205,10 @@ func (c *client) loseGuess() {
 
 func (c *client) lostReadsAreHeldUp() bool {
 	return slices.ContainsFunc(c.guess.parked, func(p parkedRead) bool {
-		args, _, _ := once.CutCommand(p.Arguments())
+		var args [][]byte
+		if commands := p.Commands(); len(commands) > 0 {
+			args = commands[0]
+		}
 		return c.worker.Hall.unconfirmed.HoldsUp(c.lookout(), &c.behind, c.state, p.Spec, args)
 	})
 }

@@ -28,7 +28,7 @@ func (c *client) isOrdinary() bool {
 	case c.multi.Begun() || c.watching > 0 || c.gathers > 0 || len(c.crossings) > 0 || c.bundle != nil:
 	case c.subscriber != nil || c.tracker != nil || c.consumer != nil || c.pop != nil || c.busy || c.compiled:
 	case c.Closing() || c.ended || c.gone || c.dismissed || c.sounding != pauses || c.invited() || c.Cutoff.On():
-	case c.trailing.trail != nil || c.spared || c.brief:
+	case c.trailing.trail != nil || c.spared || c.brief || c.state.NoTouch:
 	case c.upload.due != 0 || c.upload.claim.Waiting() || c.upload.claim.Bytes() > 0:
 	default:
 		return !c.worker.Config.GeneralWay

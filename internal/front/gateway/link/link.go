@@ -66,6 +66,7 @@ type Link struct {
 	// and up that it has also answered the request for its map.
 	Up, greeted, Identified bool
 	confinable              bool        // see confine.go
+	knowsNoTouch            bool        // its node takes once.NoTouch
 	knowsBrief              bool        // its node takes once.Brief
 	KnowsMoves              bool        // and the moves and limits of LISTEN.TO
 	Grant                   *auth.Grant // the node's, or nil if that is not known (granted.go)

@@ -162,6 +162,11 @@ func (r *Request) AddCommand(args [][]byte) {
 	r.Buf, r.Args = once.AppendCommand(r.Buf, args), r.Args+1+len(args)
 }
 
+// Prefix puts once.Brief or once.NoTouch before its commands.
+func (r *Request) Prefix(word string) {
+	r.Buf, r.Args = append(once.AppendCommand(nil, [][]byte{[]byte(word)}), r.Buf...), r.Args+2
+}
+
 // Writes is false for a read that has been numbered.
 func (r *Request) Writes() bool { return r.Verb == once.Write && !r.OnlyReads }
 

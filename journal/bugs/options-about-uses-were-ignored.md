@@ -1,0 +1,15 @@
+# Options about a key's uses were accepted and ignored
+
+**Found by** the authors, who listed them in the journal.
+
+**How it showed.** In a cache, reads counted as uses in spite of `CLIENT NO-TOUCH ON`. `RESTORE` dropped its `IDLETIME` and `FREQ`. And `PUBSUB NUMPAT` counted the prefixes of `BCAST`.
+
+**Cause.** The options were accepted before anything was evicted. A gateway's watch is a topic with no subscriber, and `NUMPAT` counted topics.
+
+**Fix.** `RESTORE` sets the key's note, with at most 100 days of idleness, since a note has 32 bits. A gateway puts `NOTOUCH` before such a connection's requests, as it does `BRIEF`, and the setting goes with the connection at a handover or a crash. `NUMPAT` counts the patterns that have subscribers.
+
+**Tests.** Those of `gateway/uses_options_test.go`.
+
+**Cost.** `CLUSTER IDENTITY` has one more field, `notouch`. While a gateway knows a node without it, the option is still ignored. A connection with the option never takes the short way.
+
+**What is left.** `INFO` has no figures of tracking, and `OBJECT ENCODING` gives only the nearest name. The manual says so.
