@@ -106,6 +106,7 @@ func TestACrossingDoesNotPassAWriteInDoubt(t *testing.T) {
 	c := w.dial().says("SET "+far+" 0", "+OK")
 	w.Cut(w.front, w.active(far))
 	c.says("SET "+far+" 10", "-UNKNOWN…", incrBoth("a", far), "-UNAVAILABLE…")
+	c.says(incrBoth("a", far), "-UNAVAILABLE…") // the first had stood behind a whole timeout, which refuses it anyway
 	w.dial().says(incrBoth("a", far), "*[:1 :1]")
 	w.HealAll()
 	c.says("MSETNX a 0 "+far+" 0", ":0")
