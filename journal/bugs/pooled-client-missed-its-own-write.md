@@ -17,6 +17,8 @@
 
 **Test.** `TestOtherConnectionsAreToldBeforeAWriteIsAnswered`. Its first version passed without the fix, until the links were given jitter. It then showed that writes which publish take another way. In the tester's case, 0 reads are now stale with one worker and 1 with two, against Valkey's 20.
 
+The first fix hung a worker, as the mob of odd clients showed. A subscriber's loop wrote until the socket was full, which held output never makes it. `TestASubscriberGetsItsMessagesBehindAReplyThatWaits` shows that.
+
 **Cost.** A write to a key that another connection tracks takes one more trip to its node. With `BCAST` and no prefix, that is every write through that gateway. While anybody tracks, each write's keys are hashed, and the filter takes 1 MiB. Otherwise a write reads one counter.
 
 **What is left.** Two connections are still two, so the reply can pass a push that is on its way, as with Valkey. A flush waits for nobody.

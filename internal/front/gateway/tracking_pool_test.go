@@ -2,6 +2,8 @@ package gateway_test
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"example.com/baton/internal/front/auth"
@@ -79,4 +81,19 @@ func TestAWriteIsAnsweredThoughItsReadersFeedHangs(t *testing.T) {
 	w.dial().says("EXISTS k", ":1")
 	trip := w.Now() - began
 	w.takesAtMost(trip+110*ms, func() { writer.says("SET k 1 NX", "_") })
+}
+
+func TestASubscriberGetsItsMessagesBehindAReplyThatWaits(t *testing.T) {
+	const messages = 8
+	w := newWorld(t, gateway.Config{})
+	text, publisher := strings.Repeat("x", 40<<10), w.dialer("k")()
+	c := w.dial().says("HELLO 3", "%[…", "SET k 0", "+OK", "SUBSCRIBE k", ">[…")
+	w.dial().tracks("").says("GET k", `$"0"`)
+	w.Slow(w.front, w.active("k"), 40*ms, 0)
+	c.send("SET k 1 NX")
+	w.pass(50 * ms)
+	for range messages {
+		publisher.says("PUBLISH k "+text, ":1")
+	}
+	c.expect("_").expect(slices.Repeat([]string{`>[$"message"…`}, messages)...)
 }

@@ -68,6 +68,9 @@ func (c *client) givePushes(now host.Instant) (broken bool) {
 		if c.batchEnded = true; c.flush(now) != nil {
 			return true
 		}
+		if c.isTelling() {
+			return false
+		}
 	}
 }
 
