@@ -37,18 +37,17 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | An `expire` follows later deletes on a full disk | `…ADeleteThatHasRoom` | Yes |
 | `PUBLISH` counts too few | `script_counts_no_far_subscriber.py`, `…AFrozenGatewaysSubscriber`, `…ATransactionKeepsItsOwnCount` | In part |
 | A read passes a subscription | `…AReadPasses` (two); none for a handover or `SCRIPT FLUSH` | [In part](bugs/a-handover-split-one-server-in-two.md) |
-| A pooled caching client misses its own write | none | No |
 | A gateway that goes back keeps a cache stale | none | No |
 | Level 4 tears bare commands, and leaves large writes in doubt | none | Fixed at level 5 |
-| A new name's tokens are higher on the old primary | none | [In part](bugs/an-old-primary-gave-higher-tokens.md) |
+| A new name's tokens are higher on the old primary | `new_name_has_higher_tokens_on_the_old_primary.py` | [In part](bugs/an-old-primary-gave-higher-tokens.md) |
 | A moment without an archive is uneven, or wrongly refused | none | [Yes](bugs/open-moment-without-an-archive-follows-clocks.md), and [in part](bugs/a-promotion-spoiled-later-databases.md) |
-| `volatile-ttl` evicts late deadlines | none | No |
 | **Access** | | |
 | A word's hash is guessed freely; guesses block other passwords | `hashed_word_is_guessed_freely.py`, `guesses_block_right_password.py` | [Yes](bugs/long-phrases-were-guessed-freely.md) |
 | A password travels in the clear | `access/password_travels_in_the_clear.py` | [Argued](bugs/tls-was-off-by-default.md) |
 | A limited user takes resources, or passes for a gateway | `access/limited_users_share_a_cluster.py`; none for the second | [In part](bugs/limit-any-user-passes-for-a-gateway.md) |
 | A deleted value outlasts `history-age` | `access/deleted_value_*.py`, `…ADeletedValueStays` (two) | [In part](bugs/limit-deleted-values-out-of-reach.md) |
 | The audit trail misnames two operations | none | [In part](bugs/a-databases-flush-left-no-trail.md) |
+| A gateway's `ACL LOG` lacks a script's key | `…AGatewaysAuditLogLacksTheKey` | [Yes](bugs/acl-log-was-unreadable-or-lacked-a-key.md); it was undone |
 | A gateway of v0.4.0 hands over scripts with no owners | none | No |
 | **Outages and delays** | | |
 | A fill hangs, or a failing source keeps the turn | `…APartitionThatServesWaits`; none for the second | [In part](bugs/a-failing-source-kept-the-turn.md) |
@@ -65,7 +64,7 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | Direct clients wait for a frozen node | none | No |
 | **Needless errors** | | |
 | A node that slows, stalls or starves leaves writes in doubt | `scale/a_node_that_slows_*.py`, `…ANodeThatSuddenlyGetsSlow`, `…ARollingRestart` | [Yes](many-links.md); a trial patch held for the first |
-| So do slow syncs, or a late start | `slow_syncs_leave_plain_writes_in_doubt.py`, `…AWriteThatIsOnlySlow`, `…ATransactionWhoseSaves` | [Yes](bugs/late-write-met-a-young-script.md) |
+| So do slow syncs, or a late start | `slow_syncs_leave_plain_writes_in_doubt.py`, `late_write_meets_a_young_script.py`, `…AWriteThatIsOnlySlow`, `…ATransactionWhoseSaves` | [Yes](bugs/late-write-met-a-young-script.md) |
 | Scripts and large reads time out | `scripts_outlast_the_timeout.py`, `large_mgets_time_out.py` | Yes |
 | Messages wait behind slow work | `a_message_keeps_writes_behind_a_burst.py`, `…MailWaitsBehind` | In part |
 | Transactions that borrow one key are refused | `…TransactionsThatBorrowOneLargeKey` | [In part](shared-loans.md) |
@@ -89,7 +88,7 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | A returning node holds a database twice | `memory/returning_node_*.py` | No |
 | A full cache's copy is not rebuilt | `memory/full_cache_*.py`, `memory/cache_makes_no_room_*.py` | No |
 | A rebuild or steady writes outrun eviction | `memory/rebuild_beside_*.py`, `memory/full_node_*.py` | No |
-| Tracking and scripts outgrow a small gateway | none | No |
+| Subscriptions may outgrow a small gateway (only read) | none | No |
 | A trail grows while an element is owed | none | [In part](bugs/a-trail-grew-without-limit.md) |
 | Fills of huge values outgrow a small node | `fills_of_huge_values_outgrow_a_small_node.py` | Yes |
 | A burst of loans gets `OOM` | `…ABurstOfLoans` | No |
@@ -108,13 +107,12 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | **Speed** | | |
 | An archive leaves its link idle | `keepup/archive_leaves_its_link_idle.py` | A trial with 64 readers was quicker, in nearly three times the memory |
 | A few nodes send a whole rebuild | `scale/a_few_nodes_*.py` | No |
-| More workers track fewer keys | none | No |
 | [Targets are missed](../docs/performance.md) | none | Yes |
 | **Unlike Valkey** | | |
 | A dumped stream crashes another server | `dump_misleads_an_older_server.py` | Only for [the way back](bugs/the-way-back-sent-newer-redis-a-bad-stream.md) |
 | A large forwarded write is refused | `large_reply_to_a_*.py` | Yes |
 | Powers, and lengths of tables with holes, differ | `power_differs_from_valkey.py`, `length_of_a_list_with_holes.py` | In part |
-| Some options are ignored or refused, and some figures differ | `restore_ignores_idletime.py`, `client_kill_refuses_maxage.py`; none for the rest | No |
+| A filter and some figures are missing | `client_kill_refuses_maxage.py`; none for the rest | No |
 | **[Not traced](../docs/known-issues.md#not-traced)** | none | No |
 
 The other cases in `e2e/known` show [limits](../docs/limits.md). Not all of those have a proof that no fix is possible.
