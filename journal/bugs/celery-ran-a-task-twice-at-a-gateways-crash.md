@@ -17,7 +17,7 @@
 - The worker was finishing the task, whose `GET` failed, and it came again marked as redelivered: the other 3 and 3. The worker logged that it could not acknowledge, and that it restored unacknowledged tasks.
 - The `MULTI` by which the worker notes a task that it has just popped failed, and Celery dropped the task. If that had run, the task stays unacknowledged, for Celery to restore after its visibility timeout of an hour. If not, it is gone. In the second run the log named the tasks, and those were exactly the three that had not run.
 
-**First answer.** None in the gateway: this is [the limit](../../docs/limits.md#what-no-server-can-prevent) on a client that loses its connection, and `--hide-crashes` removes it. The manual now tells Celery's users to set that. Trails for all by default would cost each command a quarter more time.
+**First answer.** None in the gateway: this is [the limit](../../docs/limits.md#losses-that-remain) on a client that loses its connection, and `--hide-crashes` removes it. The manual now tells Celery's users to set that. Trails for all by default would cost each command a quarter more time.
 
 **Fix.** That left a lost task as the default, so `--supervise` now keeps every connection unless `--hide-crashes=false` is given. A trail takes at least 12 KiB, so in a small container the default of `--max-connections` is halved.
 

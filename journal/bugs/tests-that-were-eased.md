@@ -37,7 +37,7 @@ Two stay, and were read again by someone who had not written them.
 | 8d2de465 and fce58e4a, end-to-end tests without level 3 | Yes, since 45a5dfcd. What else went was of level 3 alone, and two of them now run at level 4 as well as 5. |
 | bc8ca8b4, old disks and a refused write | Stricter: a case is back, and any error became `MOVED`. |
 
-Of the rows under [What no server can prevent](../../docs/limits.md#what-no-server-can-prevent), most are such. These five parts are choices, which a server could make otherwise at some cost: closing a client that passes a limit on unfinished requests, where it could skip the request; an element lost because the next gateway is of another release; the count that a script's `PUBLISH` gets; trimming unread changes unless `hold-history` is set; and limited users who use up each other's time. The row on pops also left out the connections that a supervisor cannot keep, which are now a known issue.
+Of the rows under [What no server can prevent](../../docs/limits.md#losses-that-remain), most are such. These five parts are choices, which a server could make otherwise at some cost: closing a client that passes a limit on unfinished requests, where it could skip the request; an element lost because the next gateway is of another release; the count that a script's `PUBLISH` gets; trimming unread changes unless `hold-history` is set; and limited users who use up each other's time. The row on pops also left out the connections that a supervisor cannot keep, which are now a known issue.
 
 The first two are mended: [the request is skipped](shed-client-sent-its-writes-again.md), and [the trails have a fixed layout](../gateway-crashes.md#trails-across-releases). The last three are now [chosen limits](../../docs/limits.md#chosen-limits). None hides a loss. A script's count is too low, but never promises a hearer who is not there. A trim loses no key, comes after a warning, and is told to its consumer, and `hold-history` makes the other choice. A crowded user gets errors that say what happened.
 
