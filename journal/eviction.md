@@ -59,4 +59,4 @@ With both fixed, 16 clients checked each read through eight kills and freezes an
 
 ## What is left
 
-`CLIENT NO-TOUCH` and the `IDLETIME` and `FREQ` of `RESTORE` are accepted and ignored. No family of the simulator has a cache: scripted tests cover a failover and full nodes.
+No family of the simulator has a cache: scripted tests cover a failover and full nodes.
