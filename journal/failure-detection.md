@@ -88,6 +88,25 @@ The measure is the control loop's delay and the syncs', and not the clients' lat
 - A node whose syncs hung kept its old map, since Raft applies nothing that is not on disk. We thought of shutting it to clients, but when a shared disk stalls that would shut every node. It now takes the map from the controller, as a node without a vote does.
 - Taking a suspected node back at once never let the drill's flapping node settle: 589 role changes in 8 s. From its third failure it must stay up for 2 s first.
 
+## Two faults at once
+
+Each rule for a slow node was made for one, and with two they fought. They are now in `controller/slow.go`: which copies are members, which are filled, and which only follow.
+
+**Following.** A disk with syncs of 200 ms takes 8 MB of writes a second, and another member is killed 7 s later. These are single runs of nine processes on four cores.
+
+| The slow node | Longest outage | Writes in doubt |
+|---|---|---|
+| is sent nothing | 3.2 s | 21 |
+| follows | 4.6 s | 14 |
+| follows, with 16 times the window | 1.1 s | 0 |
+
+We had guessed that following would be enough. But a copy that catches up may have only 512 KiB unsynced on a link, so that members' writes do not queue behind it, and with such syncs it fell behind as before. A disk that is slow in bytes would fill the larger window, so a node follows nowhere while any partition needs it.
+
+- The active must not admit a follower, and the entry has no field to say so. Both ends work it out from the map (`DoesWithout`), and a node's report says that its actives do. Under an active of v0.5.0 nothing follows.
+- A node that is short of processor or network does not follow. It needs the relief, and each time that it was taken for failed would cost all its partitions two epochs. We did not measure that.
+
+**More than a third.** Among nine simulated nodes we slowed two, three or four, by disk or processor, with 24 seeds. With two or three, no partition had a new epoch between 3 and 6 s after the last fault, or once spares stood in. With four the cluster counts as overloaded, and the slow nodes get their roles back. [One seed never settled](bugs/a-slow-spare-undid-the-verdict.md).
+
 ## A node that slept through its heartbeats
 
 With the timeout at 50 ms, a test that floods a quiet node with 100 MB of requests had a live node failed over in 2 runs of 11. We suspected the collector. To find out, we had each node dump the runtime's flight recorder whenever its control loop woke 35 ms late.

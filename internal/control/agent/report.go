@@ -35,7 +35,7 @@ func (a *Agent) report(now host.Instant) {
 		Opening: min(d.Opening, 1), Changing: d.Changing > 0,
 		Proposals: d.Proposals, Answers: d.Answers, Stalls: d.Stalls, Lacking: d.Lacking, Asking: d.Asking, Awaited: d.Awaited,
 		Full: a.Node.Full(), Starved: a.Node.Starved(), Ahead: a.ahead, Stamped: a.stamped(),
-		Loading: a.holdings.loading, StuckFills: d.StuckFills, Floors: a.firstFloors,
+		Loading: a.holdings.loading, StuckFills: d.StuckFills, Floors: a.firstFloors, Defers: true,
 	}
 	if a.view().Reign.Mirrors() {
 		clocks := a.readClocks(now)

@@ -7,7 +7,7 @@
 //	which nodes are down, cut off or slow   nodes.go, trial.go, standing.go
 //	joins and operators' requests           requests.go
 //	where the copies belong                 plan.go, memory.go, copies.go
-//	each partition's next epoch             roles.go, recovery.go, floors.go, spares.go, donors.go
+//	each partition's next epoch             roles.go, slow.go, recovery.go, floors.go, spares.go, donors.go
 //	a standby, and its promotion            standby.go
 //	an operator's forced recovery           force.go, fence.go, rivals.go, unlisted.go
 package controller
@@ -53,6 +53,7 @@ type Report struct {
 	Ahead       *Ahead               `cbor:",omitempty"`
 	Stamped     format.Level         `cbor:",omitempty"` // the level of its folder, while that is above its map's
 	Steps       bool                 `cbor:",omitempty"` // it is a standby's, and its clock would step to a new skew. That of v0.5.0 would not.
+	Defers      bool                 `cbor:",omitempty"` // its actives admit no node that a set DoesWithout. Those of v0.5.0 would.
 	Memory      Memory
 	// Floors are those of the epochs that it has opened last, while a restore is unfinished. Otherwise rounds gather them.
 	Floors []partmap.Floor `cbor:",omitempty"`
@@ -97,6 +98,7 @@ type Controller struct {
 	formerPlans []formerPlan // oldest first; an operator's change of the plan drops them
 
 	unsettled unsettled
+	overload  overload
 	stuck     map[record.PartitionID]stuckFills
 	fence     fence
 	floors    floors
@@ -175,6 +177,7 @@ type draft struct {
 	filling map[partmap.NodeID]int      // copies that each node is sending or taking; nil between waves
 	started int                         // fills in this wave
 	peers   map[[2]partmap.NodeID]bool  // pairs that share a partition in the plan; nil until needed
+	relied  map[partmap.NodeID]bool     // the answers of reliesOn so far
 	ledger  ledger
 }
 

@@ -38,8 +38,10 @@ func (d *draft) mayFill(from, to partmap.NodeID, heals bool) bool {
 				continue // nothing is being sent, and its entry stays as it is until it is recovered
 			}
 			for _, id := range e.Pending {
-				d.filling[e.Active.Node]++
-				d.filling[id]++
+				if !d.m.DoesWithout(e, id) { // or it only follows, which may never end
+					d.filling[e.Active.Node]++
+					d.filling[id]++
+				}
 			}
 		}
 	}

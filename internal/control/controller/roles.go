@@ -58,24 +58,11 @@ func (d *draft) nextEntry(p record.PartitionID, e *partmap.Entry, n *news) (next
 			next.Cause = partmap.Shrink
 		}
 	}
-	next.Pending = d.pending(p, e, &next, len(fit))
+	next.Pending = d.pending(p, e, &next, len(fit), d.working(&next, keep))
 	if next.Cause == partmap.Settle && !slices.Equal(next.Pending, e.Pending) {
 		next.Cause = partmap.Fill
 	}
 	return next, next.Cause != partmap.Settle || n.proposal != nil || d.renewsEpochs()
-}
-
-// withSlow makes up the least number of copies with members that are only slow. Otherwise the set could not shrink, and
-// would go on waiting for one that is dead.
-func (d *draft) withSlow(e *partmap.Entry, keep []partmap.Member, n *news) []partmap.Member {
-	for _, m := range slices.Concat([]partmap.Member{e.Active}, e.Set) {
-		s := d.state(m.Node)
-		works := d.m.Live(m) && m.Node != n.stalled && !slices.Contains(s.cut, e.Active.Node)
-		if len(keep) < d.m.MinCopies && works && s.slow != admin.KeepsUp && !slices.Contains(keep, m) {
-			keep = append(slices.Clip(keep), m)
-		}
-	}
-	return keep
 }
 
 // hasty reports whether a set would drop a restarted node in favour of one that has not reported yet. After
@@ -186,20 +173,20 @@ func (d *draft) planIsMet(p record.PartitionID, e *partmap.Entry, fit []partmap.
 
 // pending returns the copies to fill: the planned ones that are not members. It adds spares if those are too few to
 // bring the partition back to its least number of copies, or if a planned node has long been slow or cut off. A node that
-// is kept out or seems slow is filled if the partition is short, but is not counted on, since its disk may hang.
-// Nor is one whose fill is stuck.
-func (d *draft) pending(p record.PartitionID, e, next *partmap.Entry, fit int) (pending []partmap.NodeID) {
+// is kept out is filled only as slow.go says. It is not counted on, since its disk may hang.
+// Nor is one that seems slow, or whose fill is stuck.
+func (d *draft) pending(p record.PartitionID, e, next *partmap.Entry, fit, working int) (pending []partmap.NodeID) {
 	short := d.m.MinCopies - fit
 	letIn := func(id partmap.NodeID) bool { return d.now >= d.state(id).keptOut.until }
 	reliable := func(id partmap.NodeID) bool {
 		return letIn(id) && !d.state(id).seemsSlow && !d.longFlapping(d.state(id)) && !slices.Contains(d.stuck[p].nodes, id)
 	}
-	available := func(id partmap.NodeID) bool {
+	reachable := func(id partmap.NodeID) bool {
 		n := d.m.Node(id)
 		return n != nil && !n.Down && !n.Stopping && !slices.Contains(next.Set, partmap.Member{Node: id, Boot: n.Boot}) &&
-			!slices.Contains(d.state(id).cut, next.Active.Node) && !slices.Contains(pending, id) &&
-			(short > 0 || letIn(id))
+			!slices.Contains(d.state(id).cut, next.Active.Node) && !slices.Contains(pending, id)
 	}
+	available := func(id partmap.NodeID) bool { return reachable(id) && (letIn(id) || d.needed(id, fit, working)) }
 	coming := 0
 	fill := func(id partmap.NodeID) {
 		if pending = append(pending, id); reliable(id) {
@@ -207,7 +194,9 @@ func (d *draft) pending(p record.PartitionID, e, next *partmap.Entry, fit int) (
 		}
 	}
 	for _, id := range d.m.Plan[p] {
-		if available(id) && !next.Names(id) && (short > 0 || slices.Contains(e.Pending, id) || d.mayFill(next.Active.Node, id, fit < d.m.Copies)) {
+		follows := reachable(id) && d.follows(id, next, fit)
+		begun := slices.Contains(e.Pending, id) || follows && e.Names(id)
+		if (follows || available(id)) && !next.Names(id) && (short > 0 || begun || d.mayFill(next.Active.Node, id, fit < d.m.Copies)) {
 			fill(id)
 		}
 	}

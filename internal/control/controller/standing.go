@@ -35,6 +35,7 @@ type standing struct {
 	backAt           host.Instant   // when it was last taken back
 	seemsSlow        bool           // even if that is put down to an overload
 	hung             bool           // its disk is slow, and has stalled a partition since it became so
+	stalledAt        host.Instant   // when it was last said to stall one
 	resignedAt       host.Instant   // when the controller last tried to resign for being slow
 	burdenedAt       host.Instant   // when its slowness was last put down to that post
 }
@@ -97,7 +98,7 @@ func (d *draft) findSlow() {
 		}
 	}
 	fewHang := 2*d.findHung() < len(d.m.Nodes)
-	if slow > d.mostSlow() && !d.oneZoneIsSlow() {
+	if d.overloaded(slow > d.mostSlow() && !d.oneZoneIsSlow()) {
 		for id := range witnesses {
 			if s := d.state(id); !s.hung || !fewHang {
 				s.slow = admin.KeepsUp
@@ -108,12 +109,31 @@ func (d *draft) findSlow() {
 	d.resignIfSlow()
 }
 
+// overload is a time in which too many nodes seem slow for any to count as such.
+type overload struct {
+	penalty
+	seen bool // at the last decision
+}
+
+// overloaded makes an overload that keeps coming back last longer each time. Who seems slow depends on who has which roles,
+// so each verdict could otherwise undo the last.
+func (d *draft) overloaded(manySlow bool) bool {
+	o := &d.overload
+	if manySlow && !o.seen && d.now >= o.until {
+		d.strike(&o.penalty)
+	}
+	if o.seen = manySlow; manySlow {
+		o.until = d.now.Add(d.Timing.Shun[o.strikes])
+	}
+	return manySlow || d.now < o.until
+}
+
 // findHung marks and counts the nodes whose slow disks have stalled a partition.
 func (d *draft) findHung() (count int) {
 	stalled := map[partmap.NodeID]bool{}
 	for _, n := range d.m.Nodes {
 		for _, s := range cmp.Or(d.reportOf(n.ID), &Report{}).Stalls {
-			stalled[s.Node] = true
+			stalled[s.Node], d.state(s.Node).stalledAt = true, d.now
 		}
 	}
 	for _, n := range d.m.Nodes {

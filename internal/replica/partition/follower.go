@@ -53,6 +53,7 @@ type Follower struct {
 	inSet       bool
 	required    bool
 	accepted    bool // the offer
+	slowDisk    bool // by the map, as of the last Tick, if it is no member
 
 	partmap.Member // a pending copy's boot is zero until it answers
 	copy           *Copy
@@ -83,12 +84,20 @@ func (c *Copy) followerAt(node partmap.NodeID, epoch record.Epoch) *Follower {
 	return nil
 }
 
+// window is how much its link may send ahead of its answers while it catches up.
+func (f *Follower) window() int {
+	if f.slowDisk {
+		return SlowDiskBatches * catchUpBytes
+	}
+	return catchUpBytes
+}
+
 // pull appends what is to be sent to this follower, and lists it again if there is more.
 func (f *Follower) pull(out []byte, now host.Instant) []byte {
 	c := f.copy
 	c.lock()
 	o, catchesUp := f.outlet, c.lead == f.lead && f.state == live && !f.required
-	if catchesUp && o.catchingUp >= catchUpBytes {
+	if catchesUp && o.catchingUp >= f.window() {
 		c.unlock()
 		o.held = append(o.held, f) // it stays listed
 		return out

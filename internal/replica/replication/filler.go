@@ -181,6 +181,13 @@ func (f *filler) run() {
 	}
 }
 
+func (ls *Links) mostBacklog() int64 {
+	if ls.Map().HasSlowDisk(ls.Endpoint.Member.Node) {
+		return partition.SlowDiskBatches * fillBacklogBytes
+	}
+	return fillBacklogBytes
+}
+
 func (f *filler) connect() (err error) {
 	if f.conn != nil {
 		return nil
@@ -246,7 +253,7 @@ func (f *filler) fetchRecords(to *partition.Intake, q *bulkRequest) (more bool, 
 		case s.First != next:
 			return false, fmt.Errorf("asked for record %d, and was sent %d: %w", next, s.First, record.ErrMalformed)
 		}
-		for (f.Keeper.Journal.Backlog() > fillBacklogBytes || f.Keeper.Overrun()) && !f.stopped.Load() {
+		for (f.Keeper.Journal.Backlog() > f.mostBacklog() || f.Keeper.Overrun()) && !f.stopped.Load() {
 			f.host.Sleep(time.Millisecond)
 		}
 		f.scheduler.Run(h.Advice.heed(f.scheduler), func(j *scheduler.Job) {
