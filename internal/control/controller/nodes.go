@@ -125,6 +125,8 @@ func (d *draft) judge(n partmap.Node) partmap.Node {
 	s := d.state(n.ID)
 	if n.Down && s.downAt == 0 {
 		s.downAt = d.since - 1
+	} else if !n.Down { // a verdict may have been lost with its command
+		s.downAt = 0
 	}
 	speaks := s.report != nil && s.heardAt > s.downAt
 	switch restarted := speaks && s.boot != n.Boot; {
