@@ -51,12 +51,11 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | A gateway of v0.4.0 hands over scripts with no owners | none | No |
 | **Outages and delays** | | |
 | A fill hangs, or a failing source keeps the turn | `…APartitionThatServesWaits`; none for the second | [In part](bugs/a-failing-source-kept-the-turn.md) |
-| Two slow disks stop their partitions, or hide each other | `scale/two_slow_disks_*.py`, `scale/a_second_slow_disk_*.py` | Trial patches held, and were not tested further |
-| A slow node is left behind, and then needed | `scale/a_slow_node_is_left_behind_*.py` | No |
+| A node with a slow processor or network is left behind, and then needed | none | [In part](bugs/a-slow-node-was-left-behind-and-then-needed.md): slow disks follow |
 | A node out of descriptors is not replaced | `node_out_of_descriptors_is_never_replaced.py` | No |
 | A copy with no room holds up a drain | none | [No; a choice](bugs/a-short-disk-flapped-roles-and-gave-history-up.md) |
 | A burst fails a live node over | `burst_fails_a_live_node_over.py` | [Yes](pulse.md) |
-| Nodes without a vote are failed with their upstream | `scale/nodes_without_a_vote_*.py` | A trial patch held on seven cores, but not on three |
+| Nodes without a vote are failed with their upstream | `scale/nodes_without_a_vote_*.py` | [Yes](bugs/nodes-without-a-vote-are-failed-with-their-upstream.md); the patch held in one run of two |
 | Restarts beside dead voters stop the cluster | `two_of_three_restart_beside_a_dead_node.py`, `restart_stops_a_bare_majority.py` | Yes |
 | Starved large clusters are slow, and change controller | `…AStreamWaitsOverFive`, `…StarvedNodesKeepChanging` | [Yes](fleet.md) |
 | There, a dead controller's partitions wait | `scale/a_successor_is_deposed_*.py` | A trial patch still needed 30 s |

@@ -178,32 +178,3 @@ class Writer:
             if kind == "ok" and at > since:
                 longest, last[key] = max(longest, at - last[key]), at
         return max(longest, self.ended - min(last.values()))
-
-
-def slow_disk(i, ms):
-    """Delays each of a node's syncs."""
-    return spawn(
-        "strace",
-        "strace",
-        "-f",
-        "-o",
-        "/dev/null",
-        "-e",
-        "trace=fsync,fdatasync",
-        "-e",
-        f"inject=fsync,fdatasync:delay_enter={ms * 1000}",
-        "-p",
-        nodes[i].pid,
-    )
-
-
-def closest_pair(s, all_too=True):
-    """The two nodes, other than the controller, that share the most partitions, and those partitions. Without all_too, each has others."""
-    shared = collections.defaultdict(list)
-    for p in s["partitions"]:
-        for pair in rig.itertools.combinations(sorted(number(n) for n in p["plan"] if n != s["controller"]), 2):
-            shared[pair].append(p["id"])
-    held = collections.Counter(number(n) for p in s["partitions"] for n in p["plan"])
-    return max(
-        (item for item in shared.items() if all_too or len(item[1]) + 3 < min(held[i] for i in item[0])), key=lambda item: len(item[1])
-    )
