@@ -8,7 +8,7 @@
 
 **Fix.** The copies on a slow disk stay pending until a spare has their place. They follow with 16 times the window, and the active admits them only when the set needs them. [The design](../failure-detection.md#two-faults-at-once) has what else was tried.
 
-**Test.** `TestASlowDiskFollowsAndIsLevelWhenItIsNeeded` fails without following, and with the usual window. `TestNoWriteWaitsForACopyThatOnlyFollows` checks that the active neither admits a follower nor pauses for it. In the tester's script the outage was 1.1 to 1.3 s, with no error.
+**Test.** `TestASlowDiskFollowsAndIsLevelWhenItIsNeeded` fails without following, and with the usual window. `TestNoWriteWaitsForACopyThatOnlyFollows` checks that the active neither admits a follower nor pauses for it. In the tester's script the outage was 1.1 to 1.4 s in three runs, with no error.
 
 **Cost.** Actives go on sending to the slow node, partition by partition and not in shared frames; we did not measure that. Reports have one more field, which v0.5.0 ignores.
 

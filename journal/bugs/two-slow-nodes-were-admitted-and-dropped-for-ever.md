@@ -8,6 +8,6 @@
 
 **Fix.** A node that is kept out is filled only if the set would keep it: too few members work, or it has recovered and would replace a slow one. A slow replica that has stalled a partition in the last 10 s does not count as working, and is the last to be kept. The tester's patch lacked that, and by our reading would never have replaced a hung member, since the report of a stall ends with the epoch that starts the fill.
 
-**Test.** `TestRolesSettleWithTwoSlowNodes` fails in all four cases that have no spare if such a node is filled. `TestWhichSlowCopiesAreMembersAndWhichFollow` has the table. The tester's script had no new epoch and no error.
+**Test.** `TestRolesSettleWithTwoSlowNodes` fails in all four cases that have no spare if such a node is filled. `TestWhichSlowCopiesAreMembersAndWhichFollow` has the table. The tester's script had no error in three runs, and 0, 0 and 2 new epochs, where it allows two. We did not trace those two; a spare that is full early would explain them.
 
 **Cost.** The slow node that is left out gets no writes meanwhile, so a third fault waits for a fill.
