@@ -49,10 +49,14 @@ func TestRefusalsAndOperatorsCommandsLeaveATrail(t *testing.T) {
 		}
 		metricsAs(t, n, "shop", "hush")
 
+		inScript := "{t}hush"
+		if n != c.Node(0) {
+			inScript = "" // only the node knows it
+		}
 		want := []string{
 			"2 auth toplevel auth shop", "1 auth toplevel hello (no such user)", "1 key toplevel {t}hush shop", "1 key multi hush shop",
 			"1 command toplevel flushall shop", "1 command toplevel acl|log shop", "1 channel toplevel hush shop", "1 channel toplevel hush2 shop",
-			"1 key lua {t}hush shop", "1 database toplevel 3 shop", "1 auth http GET /metrics shop",
+			"1 key lua " + inScript + " shop", "1 database toplevel 3 shop", "1 auth http GET /metrics shop",
 		}
 		for _, protocol := range []int{2, 3} {
 			app := redis.NewClient(&redis.Options{Addr: n.Addr, Password: "default", Protocol: protocol})

@@ -6,8 +6,8 @@
 
 **Cause.** That client takes fourteen fields of a connection's description as numbers, and Baton gave three. A gateway learns of a script's refusal only from the error's text, which did not name the key.
 
-**Fix.** `CLIENT INFO` and `ACL LOG` give the other fields as constants. `CLIENT LIST` does not, since there a false `idle=0` could mislead. A script's error now quotes the key.
+**Fix.** `CLIENT INFO` and `ACL LOG` give the other fields as constants. `CLIENT LIST` does not, since there a false `idle=0` could mislead.
 
-**Tests.** `TestAClientsOwnDescriptionHasTheNumbersThatParsersRequire` and `TestAGatewaysAuditLogHasTheKeyThatAScriptWasRefused`.
+**Test.** `TestAClientsOwnDescriptionHasTheNumbersThatParsersRequire`.
 
-**What is left.** A refusal that a script catches is only in its node's log.
+**The script's key is open:** `TestKnownIssueAGatewaysAuditLogLacksTheKeyThatAScriptWasRefused`. Quoting it in the error was built and undone. `TestAUserReachesOnlyItsOwnKeys` failed, and rightly: a limited user can run a script that another has loaded, and would learn the name of a key from it. The key has to reach the gateway beside the reply, which needs a new field on the links. It is in the node's log meanwhile.

@@ -86,7 +86,7 @@ func (c *Call) NoteReply(s *Spec, reply []byte) {
 		return
 	}
 	if why := bytes.TrimPrefix(reply, []byte("-")); bytes.HasPrefix(why, []byte("NOPERM")) {
-		c.NoteRefusal(s, nil, string(why[:min(len(why), 8<<10)]), in)
+		c.NoteRefusal(s, nil, string(why[:min(len(why), 256)]), in)
 	}
 }
 
@@ -114,9 +114,7 @@ func (cl *Client) grounds(s *Spec, args [][]byte, why string) (reason, object st
 			}
 		}
 	}
-	quoted, _ := strconv.QuotedPrefix(strings.TrimPrefix(why, ErrTextNoKey+" ")) // as a script's refusal has it
-	key, _ := strconv.Unquote(quoted)
-	return "key", key
+	return "key", ""
 }
 
 // NoteStart notes a command that has been admitted, if it is an operator's.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 
@@ -274,14 +273,8 @@ func (h *scriptHost) admit(args [][]byte) (*Spec, string) {
 	case slot >= 0 && h.slot < 0:
 		return nil, "ERR Script attempted to access a key but declared none: pass a key of the same slot in KEYS"
 	}
-	if errText = cl.permit(s, args); strings.HasPrefix(errText, "NOPERM") {
-		refusal := cl.refusal(s, args, errText, InScript)
-		if h.refused == nil {
-			h.refused = new(refusal)
-		}
-		if errText == ErrTextNoKey { // a gateway has only this text for its audit log
-			errText += " " + strconv.Quote(refusal.Object)
-		}
+	if errText = cl.permit(s, args); errText != "" && h.refused == nil && strings.HasPrefix(errText, "NOPERM") {
+		h.refused = new(cl.refusal(s, args, errText, InScript))
 	}
 	return s, errText
 }
