@@ -24,7 +24,7 @@ We did not put evictions in the record of the write that needs them: a script's 
 
 **A lowered limit does not stop writes.** A write evicts only down to where the cache last stood. The expirer takes it the rest of the way.
 
-**Yielding to other writes.** A node's shortage reaches the actives of its partitions by heartbeat, so evicting only when a node is full would refuse some writes first. Instead a cache's active keeps a reserve free on each of its nodes, and looks again every 100 ms. The plan leaves a cache's memory out when it places other copies.
+**Yielding to other writes.** A node's shortage reaches the actives of its partitions by heartbeat, so evicting only when a node is full would refuse some writes first. Instead a cache's active keeps a reserve free on each of its nodes, and looks again every 100 ms. The plan leaves a cache's memory out when it places other copies. [Fills and the plan go by the same reserve](bugs/caches-harmed-the-data-beside-them.md).
 Making writes wait at a full node while it has a cache would close the gap that remains, a burst that fills the reserve in about 0.3 s. That needs a new kind of shortage between nodes, and was not tried.
 
 ## Wrong guesses

@@ -85,8 +85,7 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | **Memory and disks** | | |
 | A snapshot keeps old values without limit | `memory/backup_makes_*.py` | No |
 | A returning node holds a database twice | `memory/returning_node_*.py` | No |
-| A full cache's copy is not rebuilt | `memory/full_cache_*.py`, `memory/cache_makes_no_room_*.py` | No |
-| A rebuild or steady writes outrun eviction | `memory/rebuild_beside_*.py`, `memory/full_node_*.py` | No |
+| A cache does not shrink to fit its new copy | `memory/cache_does_not_shrink_*.py` | [In part](bugs/caches-harmed-the-data-beside-them.md) |
 | Subscriptions may outgrow a small gateway (only read) | none | No |
 | A trail grows while an element is owed | none | [In part](bugs/a-trail-grew-without-limit.md) |
 | Fills of huge values outgrow a small node | `fills_of_huge_values_outgrow_a_small_node.py` | Yes |

@@ -33,6 +33,9 @@ type expirer struct {
 	waiting []*partition.Copy // for their keys, and tried again whenever the task runs
 	txn     partition.Txn
 
+	pacedTime time.Duration // for which it keeps to the scheduler's limit
+	window    int           // its part of windowBytes
+
 	unsaved      []unsavedExpiry // oldest first
 	unsavedBytes int
 	behindSince  atomic.Int64 // the host.Instant at which it last had no work, or 0 while it has none
@@ -45,8 +48,16 @@ type unsavedExpiry struct {
 }
 
 func newExpirer(n *Node, worker *loop.Loop) *expirer {
-	e := &expirer{node: n, worker: worker}
+	e := &expirer{node: n, worker: worker, pacedTime: catchUpTime, window: windowBytes / len(n.workers)}
 	e.task = worker.NewTask(e.run)
+	return e
+}
+
+// newEvictor returns an expirer for the caches that are in a node's reserve. Other databases' writes are refused once that
+// is used up, so it waits neither for the scheduler nor behind other copies' keys.
+func newEvictor(n *Node, worker *loop.Loop) *expirer {
+	e := newExpirer(n, worker)
+	e.pacedTime, e.window = 0, windowBytes
 	return e
 }
 
@@ -66,7 +77,7 @@ func (e *expirer) add(c *partition.Copy) {
 func (e *expirer) run() {
 	now := e.node.host.Now()
 	e.due, e.waiting = slices.Insert(e.due, 0, e.waiting...), e.waiting[:0]
-	if share := e.node.server.Scheduler; len(e.due) > 0 && now.Sub(host.Instant(e.behindSince.Load())) < catchUpTime {
+	if share := e.node.server.Scheduler; len(e.due) > 0 && now.Sub(host.Instant(e.behindSince.Load())) < e.pacedTime {
 		if due := share.Due(scheduler.Expiry); now < due {
 			e.task.RunBy(due)
 			return
@@ -102,7 +113,7 @@ func (e *expirer) run() {
 
 // hasRoom reports whether more may be logged. If not, the task runs again when that may have changed.
 func (e *expirer) hasRoom(now host.Instant) bool {
-	for e.unsavedBytes >= windowBytes/len(e.node.workers) {
+	for e.unsavedBytes >= e.window {
 		u := &e.unsaved[0]
 		if now < u.until && u.Poll(e.task, now).Outcome == partition.Wait {
 			e.task.RunBy(u.until)

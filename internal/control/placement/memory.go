@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/storage/eviction"
 )
 
 // A node at its memory limit refuses the writes of every partition that it holds. So a copy too many
@@ -37,6 +38,7 @@ type Memory struct {
 	// Serving lists, for each partition, those of them that are in its set.
 	Serving [][]partmap.NodeID
 	// Yields has the partitions that evict to make room, so that their memory keeps no other kind off a node.
+	// It keeps another cache off only if that has somewhere else to go.
 	Yields map[int]bool
 }
 
@@ -47,19 +49,27 @@ type Room struct {
 	load    map[partmap.NodeID]int64
 	files   map[partmap.NodeID]int64 // the snapshots of that load
 	cached  map[partmap.NodeID]int64 // the part of that load that yields
+	serving map[partmap.NodeID]int64 // the part of that which can evict already
 	counted [][]partmap.NodeID       // by partition, beside Has
 }
 
 // NewRoom starts from what the nodes have.
 func NewRoom(nodes []Node, m Memory) *Room {
 	r := &Room{Memory: m, nodes: map[partmap.NodeID]Node{}, load: map[partmap.NodeID]int64{}, counted: make([][]partmap.NodeID, len(m.Bytes))}
-	r.files, r.cached = map[partmap.NodeID]int64{}, map[partmap.NodeID]int64{}
+	r.files, r.cached, r.serving = map[partmap.NodeID]int64{}, map[partmap.NodeID]int64{}, map[partmap.NodeID]int64{}
 	for _, n := range nodes {
 		r.nodes[n.ID] = n
 	}
 	for p, ids := range m.Has {
 		for _, id := range ids {
 			r.add(id, p)
+		}
+	}
+	for p, ids := range m.Serving {
+		if m.Yields[p] {
+			for _, id := range ids {
+				r.serving[id] += m.Bytes[p]
+			}
 		}
 	}
 	return r
@@ -92,7 +102,12 @@ func (r *Room) holds(id partmap.NodeID, p int) bool {
 
 // Fits reports whether a node may be given a copy of partition p. One whose limit is not known may.
 func (r *Room) Fits(id partmap.NodeID, p int) bool {
-	return r.fits(id, p, givePercent) && r.FitsDisk(id, p)
+	return r.fits(id, p, givePercent, 0) && r.FitsDisk(id, p)
+}
+
+// fitsAtLast is Fits for a row that would otherwise be short. A cache then takes the room of those that the node serves.
+func (r *Room) fitsAtLast(id partmap.NodeID, p int) bool {
+	return r.fits(id, p, givePercent, r.serving[id]) && r.FitsDisk(id, p)
 }
 
 // FitsDisk is the part of Fits that concerns the node's disk. A copy may be too small for its holders to report, and
@@ -110,11 +125,20 @@ func (r *Room) fitsDisk(id partmap.NodeID, p int, percent int64) bool {
 func DiskNeed(all, one int64) int64 { return all*3/2 + one }
 
 // FitsInNeed is Fits for a partition that cannot serve without the copy.
-func (r *Room) FitsInNeed(id partmap.NodeID, p int) bool { return r.fits(id, p, needPercent) }
+func (r *Room) FitsInNeed(id partmap.NodeID, p int) bool {
+	return r.fits(id, p, needPercent, r.serving[id])
+}
 
-func (r *Room) fits(id partmap.NodeID, p int, percent int64) bool {
+// fits takes it that other caches give up displaced bytes, if p is one too.
+func (r *Room) fits(id partmap.NodeID, p int, percent, displaced int64) bool {
 	limit := r.nodes[id].Limit
-	return limit == 0 || r.Bytes[p] == 0 || r.holds(id, p) || r.With(id, p) <= limit/100*percent
+	most := limit / 100 * percent
+	if r.Yields[p] {
+		// A full cache leaves its nodes only their reserve, and must fit another such node. So its margins are in the
+		// usual proportions, but the widest is no more than what is kept for writes.
+		most = displaced + max(most, limit-eviction.KeptForWrites(limit)*(100-percent)/(100-givePercent))
+	}
+	return limit == 0 || r.Bytes[p] == 0 || r.holds(id, p) || r.With(id, p) <= most
 }
 
 // Count notes that a node is to get a copy of partition p.
@@ -132,7 +156,7 @@ func Fit(nodes []Node, m Memory, copies int, wanted, current [][]partmap.NodeID)
 	for _, promised := range [...]bool{true, false} {
 		for p, row := range wanted {
 			for _, id := range row {
-				if promised && slices.Contains(current[p], id) && r.fits(id, p, keepPercent) && r.fitsDisk(id, p, keepDiskPercent) || !promised && r.Fits(id, p) {
+				if promised && slices.Contains(current[p], id) && r.fits(id, p, keepPercent, r.serving[id]) && r.fitsDisk(id, p, keepDiskPercent) || !promised && r.Fits(id, p) {
 					r.Count(id, p)
 				}
 			}
@@ -151,15 +175,9 @@ func Fit(nodes []Node, m Memory, copies int, wanted, current [][]partmap.NodeID)
 // complete fills a row's empty places as far as there is room.
 func (r *Room) complete(row []partmap.NodeID, p int, nodes []Node, copies int) []partmap.NodeID {
 	for len(row) < copies {
-		var best partmap.NodeID
-		var least [4]int64
-		for _, n := range nodes {
-			if slices.Contains(row, n.ID) || !r.Fits(n.ID, p) || n.Limit == 0 && !r.holds(n.ID, p) {
-				continue
-			}
-			if cost := r.cost(n, row, p); best == 0 || slices.Compare(cost[:], least[:]) < 0 {
-				best, least = n.ID, cost
-			}
+		best := r.cheapest(row, p, nodes, r.Fits)
+		if best == 0 && r.Yields[p] {
+			best = r.cheapest(row, p, nodes, r.fitsAtLast)
 		}
 		if best == 0 {
 			break
@@ -173,6 +191,20 @@ func (r *Room) complete(row []partmap.NodeID, p int, nodes []Node, copies int) [
 		}
 	}
 	return row
+}
+
+// cheapest returns the best node to add to a row, or 0 if the copy fits none.
+func (r *Room) cheapest(row []partmap.NodeID, p int, nodes []Node, fits func(partmap.NodeID, int) bool) (best partmap.NodeID) {
+	var least [4]int64
+	for _, n := range nodes {
+		if slices.Contains(row, n.ID) || !fits(n.ID, p) || n.Limit == 0 && !r.holds(n.ID, p) {
+			continue
+		}
+		if cost := r.cost(n, row, p); best == 0 || slices.Compare(cost[:], least[:]) < 0 {
+			best, least = n.ID, cost
+		}
+	}
+	return best
 }
 
 // cost ranks n as one more holder: by the holders that share its zone, and its machine, then by

@@ -2,12 +2,14 @@ package partition
 
 // The active of a database that evicts keeps it under a ceiling: its own limit, or less if one of its nodes is short of
 // memory. Evictions are records of their own, as expiries are. A write that finds the database over its ceiling logs
-// some first, and the node's expirer logs the rest.
+// some first, and the node's expirers log the rest.
 
 import (
 	"math"
+	"slices"
 	"time"
 
+	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/admit"
 	"example.com/baton/internal/storage/eviction"
@@ -101,6 +103,25 @@ func (c *Copy) spareRoom(t *Tick) int64 {
 		}
 	}
 	return spare
+}
+
+// EvictableKeys counts the keys that the caches' actives could evict to give this node room.
+func (t *Table) EvictableKeys(m *partmap.Map) (keys int) {
+	for database, is := range m.Databases {
+		if p := m.PartitionOfDatabase(database); is.Evicts != eviction.None && slices.Contains(m.Entries[p].Set, t.env.Self) {
+			keys += t.Peek(p).evictableKeys(is.Evicts)
+		}
+	}
+	return keys
+}
+
+func (c *Copy) evictableKeys(policy eviction.Policy) int {
+	c.lock()
+	defer c.unlock()
+	if policy.TakesAllKeys() {
+		return c.lookAtKeys().Keys
+	}
+	return c.lookAtKeys().Expiring
 }
 
 // passingBytes is the part of a cache's memory that no key holds any more.

@@ -45,7 +45,9 @@ func (c *Copy) hasSnapshotToSend() bool {
 // instead. It blocks. End it with Close.
 func (c *Copy) StartFresh(epoch record.Epoch) *Fresh {
 	c.lock()
-	worthwhile := c.outgrewSnapshot() && !c.care.revoked
+	// A cache's file may hold far more than the plan has found room for, however little its evictions have logged.
+	mayHaveShrunk := c.evicts && c.files.Base.Index > 0 && c.log.Saved > c.files.Base.Index
+	worthwhile := (c.outgrewSnapshot() || mayHaveShrunk) && !c.care.revoked
 	c.care.revoked = false
 	c.unlock()
 	if !worthwhile {

@@ -256,6 +256,7 @@ func (f *filler) fetchRecords(to *partition.Intake, q *bulkRequest) (more bool, 
 		for (f.Keeper.Journal.Backlog() > f.mostBacklog() || f.Keeper.Overrun()) && !f.stopped.Load() {
 			f.host.Sleep(time.Millisecond)
 		}
+		f.awaitRoom()
 		f.scheduler.Run(h.Advice.heed(f.scheduler), func(j *scheduler.Job) {
 			err = to.Fill(&s)
 			j.Step(len(s.Run))

@@ -105,6 +105,7 @@ func (f *filler) fetchSnapshot(r *refill, q bulkRequest) (*partition.Intake, err
 			break
 		}
 		block := frame[len(advice{}):]
+		f.awaitRoom()
 		f.noteInflow()
 		class = advice(frame).heed(f.scheduler)
 		f.scheduler.Run(class, func(j *scheduler.Job) {
