@@ -84,7 +84,7 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | An early `SIGHUP` kills a gateway | none | No |
 | **Memory and disks** | | |
 | A snapshot keeps old values without limit | `memory/backup_makes_*.py` | No |
-| A returning node holds a database twice | `memory/returning_node_*.py` | No |
+| A returning node holds a database twice | `memory/returning_node_*.py` | [Yes](bugs/a-returning-node-holds-a-database-twice.md); it is a patch |
 | A cache does not shrink to fit its new copy | `memory/cache_does_not_shrink_*.py` | [In part](bugs/caches-harmed-the-data-beside-them.md) |
 | Subscriptions may outgrow a small gateway (only read) | none | No |
 | A trail grows while an element is owed | none | [In part](bugs/a-trail-grew-without-limit.md) |
