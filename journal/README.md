@@ -3,7 +3,7 @@
 One entry for each design decision: the problem, the options that were tried and their numbers, the choice, and the wrong guesses.
 An entry tells of the code as it was then, so some name packages that have since moved. [The manual](../docs/architecture.md) describes Baton as it is now, and has the [glossary](../docs/architecture.md#glossary).
 
-[Where the work stands](where-work-stands.md) lists what is open.
+[Where the work stands](where-work-stands.md) lists what is open, and [open bugs](open-bugs.md) has each bug with its case.
 
 [`bugs/`](bugs) has a file for each bug found since 70cda98: who found it, how it showed, its cause, its fix, its test and its cost. For one that stays open, the file says what was tried.
 
