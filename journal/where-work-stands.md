@@ -2,9 +2,17 @@
 
 Delete each line when it is done. [Open bugs](open-bugs.md) has each bug that is still open, with its case.
 
-## Losses and wrong answers, which come before more speed work
+## Bugs, which come before more speed work
 
-- A script or pop that gets `UNKNOWN` loses its element. That is stated as a limit.
+[Open bugs](open-bugs.md) lists them all, with their cases. Many still have none. Next, in order:
+
+- **Fixes since v0.5.0 that no tester has tried:** slow nodes; a cache's account of room; a gateway's memory for tracking and scripts; invalidations ahead of a write's reply; `NO-TOUCH`, also beside v0.5.0; votes over zones; both fixes of clocks; the pulse; the recipes and the PostgreSQL sink; Lua; bundles of slow commands; the renewed passwords; and each fix of what the testers of the fixes found. Those testers found regressions in every group that they did try.
+- **Changed tests that lack a second reader:** `TestAGatewaysConsumersCountAgainstItsDescriptors` in place of a script that wanted every client served; the planted bug `inherited-element-is-not-owed`, which names another test; the argument about [a pop in doubt](bugs/a-pop-in-doubt-loses-its-element.md). No test has a loading standby take the latest mark, or skip to one with a new database.
+- **Memory:** a snapshot's old values are not bounded. [A patch](patches/drop-an-old-copy-for-its-refill.patch) keeps a returning node from holding a database twice, but deletes a copy that `baton recover` may want.
+- **Large clusters:** a killed controller's partitions wait; nodes without a vote are failed with their upstream; a node that slows leaves its queue in doubt.
+- **The checker** times failed calls from their sending, but still has its excuses: a loss turns checks off for a whole run, and a stuck partition excuses itself. No workload has tracking, eviction or a standby.
+- **[Deadlines](deadlines.md)** refuse a late write only when it is due, so one can still be left in doubt behind an outage or slow syncs.
+- **Costs to win back:** a supervised gateway now keeps every connection, which leaves the short way and has no quick refusals in an overload (not measured). [A replaced snapshot](bugs/a-power-cut-spoiled-removed-files.md) costs a second sync. Marks wait for the slowest node. No fix has been timed against v0.5.0 in turn.
 - The order of messages that broke once with rarer ticks was not found again in 2,250 seeds.
 
 ## Failures that can turn CI red
@@ -23,7 +31,7 @@ Delete each line when it is done. [Open bugs](open-bugs.md) has each bug that is
 - No tester aimed at them, and some have had one reading: the fixes for closed links, late reads, an empty look ahead and eviction; [tails](bugs/last-writes-dropped-after-a-restart.md); the third of a timeout behind a slow command; waiters in convoys; the beats of 0.8 and 1.2 ms, offers of beats, and links that skip them; the scan's wait for all shared loans. Fills in turn, the lone node's witness and the table of ids have only been read, and the tests of fills were not seen to fail.
 - [A load for caches and pops](patches/caches-and-pops-load.patch) found two stale caches. Run it again with the check of promises.
 - [Wider than their causes](bugs/tests-that-were-eased.md#a-third-reading): `check/turns.go`, `check/outages.go`, and the excuses for a recovery and a slow disk. No seed runs a gateway's general way without beats.
-- `e2e/testdata/format-5.zip` has one node, and so no shared loan, tail or standby. `packaging/baton.pgo` predates the short ways, but [a new one gained nothing](cost-of-links.md#what-did-not-pay).
+- `packaging/baton.pgo` predates the short ways, but [a new one gained nothing](cost-of-links.md#what-did-not-pay).
 
 ## Speed
 
@@ -50,12 +58,12 @@ Delete each line when it is done. [Open bugs](open-bugs.md) has each bug that is
 
 ## Ground
 
-- CI takes about 26 minutes, against an aim of 18. Its first part waits for one gateway test of nine minutes, and the tests on real processes take 15. It starves beside other work, since Linux shares the cores between sessions before it looks at `nice`; a cgroup with `cpu.idle` does make other work yield. The gateway's tests in one process hold over 14 GB.
+- CI takes about 24 minutes, against an aim of 18. Its first part waits for one gateway test of nine minutes, and the tests on real processes take 15. It starves beside other work, since Linux shares the cores between sessions before it looks at `nice`; a cgroup with `cpu.idle` does make other work yield. With eight checkouts, Go's cache grows by about 0.7 GB a minute. Start a long run with `setsid`, or its stopped processes get `SIGHUP` when the shell ends. The gateway's tests in one process hold over 14 GB.
 - `Copy` has over 300 methods, against an aim of 220. The gateway has no `lane` package.
 
 ## Features
 
-The manual is just under its 50,000 words, with the finer rules in READMEs beside their code. [A newcomer's trial](newcomers-trial.md) covered security, a sink and a backup, and left three small things open. The dashboard's queries are tested, but it has not been opened in Grafana.
+The manual is a little over its 50,000 words, with the finer rules in READMEs beside their code. [A newcomer's trial](newcomers-trial.md) covered security, a sink and a backup, and left three small things open. The dashboard's queries are tested, but it has not been opened in Grafana.
 
 [Client-side caching](client-caching.md) has had no run beside an on-sale. It [has had a tester](promises-under-faults.md), but not for `REDIRECT`. `INFO` lacks its fields. If a gateway goes back to v0.4.1 after the upgrade's finish, which is not supported, a slow connection from two handovers earlier can reach it with a stale cache.
 
