@@ -58,6 +58,7 @@ An entry tells of the code as it was then, so some name packages that have since
 
 - [gateway](gateway.md): What applications need from a gateway, and how it keeps their order through resends
 - [deadlines](deadlines.md): One rule for when a command is due, and why late writes are not all refused
+- [mob-of-odd-clients](mob-of-odd-clients.md): A seeded test that gives whole nodes and gateways odd input from many connections
 - [gateway-handover](gateway-handover.md): Replacing or restarting a gateway under its clients
 - [transactions](transactions.md): Loans and debts, by which nodes keep a transaction across partitions whole without locking its hot key
 - [glimpses](glimpses.md): Reading keys across slots with two messages to each node, not to each partition
@@ -202,6 +203,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [large-cluster-outage](large-cluster-outage.md): Why a hundred starved voters elected nobody, and how they take turns
 - [baseline](baseline.md): The first version that ran, 32ba10a, and its figures
 - [earlier-releases](earlier-releases.md): All that each release up to v0.5.0 added and fixed
+- [cost-of-the-fixes-since-v0.5](cost-of-the-fixes-since-v0.5.md): What the bug fixes after v0.5.0 cost together
 - [figures-at-679f921](figures-at-679f921.md): All the measured figures of the first release
 - [figures-of-small-clusters](figures-of-small-clusters.md): Four to 104 nodes on separate machines, beside v0.4.1
 - [figures-of-fleets-at-level-4](figures-of-fleets-at-level-4.md): Sixty machines and a thousand nodes with v0.4.0
