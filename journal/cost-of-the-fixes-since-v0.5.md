@@ -13,3 +13,14 @@ By `scripts/cost`, at 769dde12. The first column is the figures that were record
 | Singles, nodes | 13,661 | 13,747 | +0.6% |
 | Singles, gateway | 6,649 | 6,775 | +1.9% |
 | Direct, nodes | 9,817 | 9,922 | +1.1% |
+
+## The on-sale
+
+`go run ./benchmarks onsale --valkey none`, through a plain gateway, on six cores of a virtual AMD EPYC that ran nothing else. Five turns of each, in thousands of operations a second: the median and range.
+
+| | 4f054195 | 6232c73c |
+|---|--:|--:|
+| 1,000 connections | 166 (149–176) | 166 (157–180) |
+| 256 pipelines of 16 | 494 (443–511) | 478 (430–515) |
+
+Both medians lie inside the earlier range. A supervised gateway, failovers and an archive's marks were not timed this way.

@@ -12,7 +12,7 @@ Delete each line when it is done. [Open bugs](open-bugs.md) has each bug that is
 - **Large clusters:** a killed controller's partitions wait; nodes without a vote are failed with their upstream; a node that slows leaves its queue in doubt.
 - **The checker** times failed calls from their sending, but still has its excuses: a loss turns checks off for a whole run, and a stuck partition excuses itself. No workload has tracking, eviction or a standby.
 - **[Deadlines](deadlines.md)** refuse a late write only when it is due, so one can still be left in doubt behind an outage or slow syncs.
-- **Costs to win back:** a supervised gateway now keeps every connection, which leaves the short way and has no quick refusals in an overload (not measured). [A replaced snapshot](bugs/a-power-cut-spoiled-removed-files.md) costs a second sync. Marks wait for the slowest node. No fix has been timed against v0.5.0 in turn.
+- **Costs to win back:** a supervised gateway now keeps every connection, which leaves the short way and has no quick refusals in an overload (not measured). [A replaced snapshot](bugs/a-power-cut-spoiled-removed-files.md) costs a second sync. Marks wait for the slowest node. Only [the plain on-sale](cost-of-the-fixes-since-v0.5.md) has been timed against v0.5.0 in turn.
 - The order of messages that broke once with rarer ticks was not found again in 2,250 seeds.
 
 ## Failures that can turn CI red
