@@ -143,6 +143,7 @@ func (m *move) contents(servers ...*redis.Client) map[string]string {
 	m.t.Helper()
 	all := map[string]string{}
 	for _, c := range servers {
+		m.awaitEmptyHashes(c)
 		keys := slices.DeleteFunc(succeeds(c.Keys(m.ctx, "*").Result())(m.t), func(key string) bool { return strings.HasPrefix(key, "baton:follow:") })
 		types := succeeds(c.Pipelined(m.ctx, func(p redis.Pipeliner) error {
 			for _, key := range keys {
@@ -196,6 +197,18 @@ func (m *move) contents(servers ...*redis.Client) map[string]string {
 		}
 	}
 	return all
+}
+
+// awaitEmptyHashes waits until Redis has removed the hashes whose fields are all due, which it can list for seconds more.
+// Baton must list none, so it gets no such time.
+func (m *move) awaitEmptyHashes(c *redis.Client) {
+	m.t.Helper()
+	if strings.Contains(succeeds(c.Info(m.ctx, "server").Result())(m.t), "baton_version") {
+		return
+	}
+	for _, key := range succeeds(c.Keys(m.ctx, "hold:*:fields").Result())(m.t) {
+		soon(m.t, "Redis to remove "+key, func() bool { return len(c.HGetAll(m.ctx, key).Val()) > 0 || c.Exists(m.ctx, key).Val() == 0 })
+	}
 }
 
 // asRedisKeeps cuts the deadlines of fields off at the year 4199, unless the server is Valkey.
