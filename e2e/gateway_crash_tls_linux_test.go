@@ -18,8 +18,15 @@ func TestAConnectionWithTLSOutlivesCrashesAndLosesNoElement(t *testing.T) {
 			g := succeeds(c.StartGateway(ctx, append(tlsFlagsOf(c.authority), testcluster.HandoverFlag, "--timeout=30s", "--supervise", mode)...))(t)
 			secure := redis.Options{Addr: g.Addr, Password: "hush-default", TLSConfig: c.tls.Clone()}
 			secure.TLSConfig.ClientSessionCache = tls.NewLRUClientSessionCache(1)
-			for i, size := range []int{1, 1, 1, 1000, 50_000, 2 << 20} {
-				app, queue, filler := steadfast(t, secure), fmt.Sprint("jobs", i), strings.Repeat("x", size)
+			older := secure
+			older.TLSConfig = c.tls.Clone()
+			older.TLSConfig.MaxVersion, older.TLSConfig.ClientSessionCache = tls.VersionTLS12, tls.NewLRUClientSessionCache(1)
+			for i, size := range []int{1, 1, 1, 1000, 50_000, 2 << 20, 1, 1, 50_000} {
+				options := secure
+				if i > 5 {
+					options = older
+				}
+				app, queue, filler := steadfast(t, options), fmt.Sprint("jobs", i), strings.Repeat("x", size)
 				app.LPop(ctx, queue)
 				crew.repeat(queue, func(n int64) error {
 					pipe, job := app.Pipeline(), fmt.Sprint(n, filler)
@@ -41,9 +48,9 @@ func TestAConnectionWithTLSOutlivesCrashesAndLosesNoElement(t *testing.T) {
 			crew.awaitProgress()
 			crew.end()
 
-			secure.TLSConfig = c.tls.Clone()
-			secure.TLSConfig.MaxVersion = tls.VersionTLS12 // which is served as before
-			noError(t, steadfast(t, secure).Incr(ctx, "n").Err())
+			older.TLSConfig = older.TLSConfig.Clone()
+			older.TLSConfig.CipherSuites = []uint16{tls.TLS_ECDHE_ECDSA_WITH_AES_128_CBC_SHA} // which crypto/tls serves
+			noError(t, steadfast(t, older).Incr(ctx, "n").Err())
 			noError(t, g.Terminate())
 		})
 	}

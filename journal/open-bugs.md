@@ -9,7 +9,7 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | **Lost or repeated writes** | | |
 | A pop that gets `UNKNOWN` loses its element | `pop_in_doubt_loses_its_element.py` | [Yes](bugs/a-pop-in-doubt-loses-its-element.md); it lost more in silence |
 | So does a crash with no supervisor | `…AnElementIsLostWithItsGateway` | In part: the supervisor |
-| So does a crash under TLS 1.2, or three quick ones | `supervised/crash_loses_an_element_under_old_tls.py`; none for three | [In part](bugs/a-crash-closed-connections-with-tls.md) |
+| So does a crash under a CBC cipher, or three quick ones | `supervised/crash_loses_an_element_under_cbc.py`; none for three | [In part](bugs/a-crash-closed-connections-with-tls.md) |
 | Celery drops a job, and exits, in a long outage | `celery_drops_a_job_in_an_outage.py`, `celery_exits_in_an_outage.py` | [In part](bugs/celery-dropped-a-job-in-an-outage.md) |
 | A pop is answered after the timeout | `…APopOnItsWay`, `…ASlowPop` | [Argued](bugs/a-pop-in-doubt-loses-its-element.md) |
 | A pipeline's work outlasts its client | `…APipelineOfTransactions` | [In part](deadlines.md) |

@@ -30,4 +30,4 @@ A bundle of bare writes has one number for several commands, and so breaks its t
 
 A crash in a handover or a takeover has [its own file](a-crash-in-a-handover-lost-popped-elements.md), as have [pops that had no trail](pops-ran-without-a-trail.md).
 
-An element is also lost with the machine, on a connection with TLS 1.2 ([that of 1.3 is kept](a-crash-closed-connections-with-tls.md)), and in the other cases that the manual lists under "Hiding a crash".
+An element is also lost with the machine, on a connection with a CBC cipher ([other TLS is kept](a-crash-closed-connections-with-tls.md)), and in the other cases that the manual lists under "Hiding a crash".

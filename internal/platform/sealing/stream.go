@@ -1,4 +1,4 @@
-// Package sealing is a server's side of TLS 1.3 after the handshake, with all its state in memory that can outlive the process.
+// Package sealing is a server's side of TLS after the handshake, with all its state in memory that can outlive the process.
 //
 // crypto/tls cannot give a connection's state away. So it only makes the handshake, and this package takes over the records.
 //
@@ -121,7 +121,7 @@ func (s *Stream) use(next *memory) {
 func Resume(shared []byte, read, written uint64) (*Stream, error) {
 	left := (*memory)(unsafe.Pointer(&shared[:unsafe.Sizeof(memory{})][0]))
 	from := left.states[left.current.Load()%2]
-	if left.version != version || read-from.inAt > maxRecordBytes || written-from.outAt > from.outBytes {
+	if _, known := suites[from.suite]; !known || left.version != version || read-from.inAt > maxRecordBytes || written-from.outAt > from.outBytes {
 		return nil, errors.New("the state of TLS is of another version, or of another connection")
 	}
 	s := newStream(from)
@@ -190,7 +190,7 @@ func (s *Stream) readRecord(p, room, record []byte) (n int) {
 	case kind == handshake && (bytes.Equal(content, update) || bytes.Equal(content, updateAndAsk)):
 		s.passRecord(record)
 		s.owesUpdate = s.owesUpdate || bytes.Equal(content, updateAndAsk)
-		suites[s.suite].update(&s.opener)
+		s.opener.update()
 	case kind != alert || len(content) != 2:
 		s.ended = errRecord
 	case content[1] == userCanceled:
@@ -228,7 +228,7 @@ func (s *Stream) seal(kind byte, content []byte) {
 	out := s.memory().out[:0]
 	if s.owesUpdate {
 		out, s.owesUpdate = s.sealer.seal(out, handshake, update), false
-		suites[s.suite].update(&s.sealer)
+		s.sealer.update()
 	}
 	if s.sealed = 0; kind == data {
 		s.sealed, s.written = uint64(len(content)), s.written+uint64(len(content))

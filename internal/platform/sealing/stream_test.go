@@ -72,8 +72,16 @@ func (n noted) Write(p []byte) (int, error) {
 	return n.Writer.Write(p)
 }
 
+// ciphers has none, for TLS 1.3, and then one of each kind under TLS 1.2.
+var ciphers = [][]uint16{
+	nil,
+	{tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256},
+	{tls.TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384},
+	{tls.TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256},
+}
+
 // connect returns crypto/tls's client, whose first bytes come right behind its handshake, and the server's stream.
-func connect(t *testing.T, seed uint64, first []byte) (*tls.Conn, *Stream, *kernel) {
+func connect(t *testing.T, cipher []uint16, seed uint64, first []byte) (*tls.Conn, *Stream, *kernel) {
 	authority := authtest.New(t)
 	port := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer port.Close()
@@ -86,9 +94,12 @@ func connect(t *testing.T, seed uint64, first []byte) (*tls.Conn, *Stream, *kern
 	if seed%2 == 1 {
 		trust.ClientSessionCache = nil
 	}
+	if trust.CipherSuites = cipher; cipher != nil {
+		trust.MaxVersion = tls.VersionTLS12
+	}
 	clientEnd, tap := &end{near, near, near}, NewTap(far)
 	config := must(auth.ServerTLS(authority.CertFile, authority.KeyFile, nil))
-	config.KeyLogWriter = tap.KeyLog()
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) { return tap.Watch(config, hello), nil }
 	client, server, greeted := tls.Client(clientEnd, trust), tls.Server(&end{far, tap, noted{far, tap}}, config), make(chan int)
 	go func() {
 		n, _ := client.Write(first)
@@ -125,10 +136,10 @@ func survives(step func()) (survived bool) {
 }
 
 func TestAStreamLosesAndRepeatsNothingWhereverItsProcessIsKilled(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(20 * len(ciphers)) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		requests, replies := randomBytes(random, 300<<10), randomBytes(random, 300<<10)
-		client, s, k := connect(t, seed, requests[:100])
+		client, s, k := connect(t, ciphers[seed/20], seed, requests[:100])
 		for rest := requests[100:]; len(rest) > 0; {
 			rest = rest[must(client.Write(rest[:min(len(rest), 1<<random.IntN(17))])):]
 		}
@@ -171,24 +182,26 @@ func TestAStreamEndsAtAnyRecordThatIsNotTheNext(t *testing.T) {
 		"short":    func([]byte) []byte { return []byte{data, 3, 3, 0, 0} },
 		"long":     func([]byte) []byte { return []byte{data, 3, 3, 255, 255} },
 	} {
-		client, s, k := connect(t, 0, []byte("a"))
-		must(readAll(s))
-		must(client.Write([]byte("b")))
-		k.in.Write(spoil(slices.Clone(k.in.Next(k.in.Len()))))
-		must(client.Write([]byte("c")))
-		if got, err := readAll(s); !errors.Is(err, errRecord) || len(got) > 1 || len(got) == 1 && name != "repeated" {
-			t.Errorf("with a record that is %s, got %q and %v", name, got, err)
+		for _, cipher := range ciphers {
+			client, s, k := connect(t, cipher, 0, []byte("a"))
+			must(readAll(s))
+			must(client.Write([]byte("b")))
+			k.in.Write(spoil(slices.Clone(k.in.Next(k.in.Len()))))
+			must(client.Write([]byte("c")))
+			if got, err := readAll(s); !errors.Is(err, errRecord) || len(got) > 1 || len(got) == 1 && name != "repeated" {
+				t.Errorf("with the cipher %x and a record that is %s, got %q and %v", cipher, name, got, err)
+			}
 		}
 	}
 }
 
 // crypto/tls never asks first, so the test asks in its name, and it then has to follow the answer.
 func TestAStreamUpdatesItsKeysWhenAsked(t *testing.T) {
-	client, s, k := connect(t, 0, []byte("a"))
+	client, s, k := connect(t, nil, 0, []byte("a"))
 	must(readAll(s))
 	theirs, before := suites[s.suite].keyOf(new(s.in)), s.out.secret
 	k.in.Write(theirs.seal(make([]byte, 0, 100), handshake, updateAndAsk))
-	suites[s.suite].update(&theirs)
+	theirs.update()
 	k.in.Write(theirs.seal(make([]byte, 0, 100), data, []byte("b")))
 	got := must(readAll(s))
 	for n := 0; n == 0; {
@@ -200,9 +213,11 @@ func TestAStreamUpdatesItsKeysWhenAsked(t *testing.T) {
 }
 
 func TestAStreamEndsAtItsClientsGoodbye(t *testing.T) {
-	client, s, _ := connect(t, 0, []byte("a"))
-	must(0, client.CloseWrite())
-	if got, err := readAll(s); string(got) != "a" || !errors.Is(err, io.EOF) {
-		t.Errorf("got %q and %v", got, err)
+	for _, cipher := range ciphers {
+		client, s, _ := connect(t, cipher, 0, []byte("a"))
+		must(0, client.CloseWrite())
+		if got, err := readAll(s); string(got) != "a" || !errors.Is(err, io.EOF) {
+			t.Errorf("with the cipher %x, got %q and %v", cipher, got, err)
+		}
 	}
 }

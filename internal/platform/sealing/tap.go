@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"slices"
 )
 
 // Tap watches a server's handshake, which crypto/tls makes, and learns what a Stream needs to go on from it.
@@ -13,6 +14,8 @@ type Tap struct {
 	left    int    // of the record that is being read
 	output  []byte // all that has been written
 	in, out direction
+	// Under TLS 1.2 both directions come from these.
+	master, clientRandom []byte
 }
 
 // NewTap is given the connection's input.
@@ -41,8 +44,15 @@ func (t *Tap) Unread() []byte {
 // NoteOutput is given all that crypto/tls writes.
 func (t *Tap) NoteOutput(p []byte) { t.output = append(t.output, p...) }
 
-// KeyLog is for the KeyLogWriter of the connection's tls.Config.
-func (t *Tap) KeyLog() io.Writer { return keyLog{t} }
+// Watch returns the settings with which to answer the connection's hello.
+func (t *Tap) Watch(config *tls.Config, hello *tls.ClientHelloInfo) *tls.Config {
+	config = config.Clone()
+	config.KeyLogWriter = keyLog{t}
+	if !slices.Contains(hello.SupportedVersions, tls.VersionTLS13) {
+		config.SessionTicketsDisabled = true // crypto/tls logs no secret when it resumes a session of TLS 1.2
+	}
+	return config
+}
 
 type keyLog struct{ *Tap }
 
@@ -55,17 +65,24 @@ func (l keyLog) Write(line []byte) (int, error) {
 		copy(l.in.secret[:], secret)
 	case "SERVER_TRAFFIC_SECRET_0":
 		copy(l.out.secret[:], secret)
+	case "CLIENT_RANDOM":
+		l.master, l.clientRandom = secret, random
 	}
 	return len(line), err
 }
 
-// Stream goes on from a handshake after which nothing has been read. It returns nil unless that has agreed TLS 1.3.
+// Stream goes on from a handshake after which nothing has been read. It returns nil if that has agreed a cipher with CBC.
 func (t *Tap) Stream(agreed tls.ConnectionState) *Stream {
-	if agreed.Version != tls.VersionTLS13 {
+	suite, known := suites[uint64(agreed.CipherSuite)]
+	if !known {
 		return nil
 	}
+	if suite.tls12 {
+		const randomAt = headerBytes + 6 // in the server's hello, after its kind, length and version
+		t.in, t.out = suite.split(t.master, t.clientRandom, t.output[randomAt:][:len(t.clientRandom)])
+	}
 	s := newStream(state{suite: uint64(agreed.CipherSuite), in: t.in, out: t.out})
-	for rest := t.output; len(rest) > 0; rest = rest[recordBytes(rest):] { // a ticket has used the key already
+	for rest := t.output; len(rest) > 0; rest = rest[recordBytes(rest):] { // under TLS 1.3 a ticket has used the key already
 		if _, _, err := s.sealer.open(nil, rest[:recordBytes(rest)]); err == nil {
 			s.sealer.records++
 		}

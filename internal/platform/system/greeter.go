@@ -54,8 +54,7 @@ func newGreeter(port *net.TCPListener, config *tls.Config, timeout time.Duration
 			own, err = config.GetConfigForClient(hello)
 		}
 		if t.tap != nil {
-			own = cmp.Or(own, config).Clone()
-			own.KeyLogWriter = t.tap.KeyLog()
+			own = t.tap.Watch(cmp.Or(own, config), hello)
 		}
 		return own, err
 	}

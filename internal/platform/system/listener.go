@@ -48,7 +48,7 @@ type Port struct {
 	TLS *tls.Config // nil for none
 	// Plaintext lets clients do without the port's TLS.
 	Plaintext bool
-	// Lasting lets the state of TLS 1.3 outlive the process. Its connections must be attached before they are read.
+	// Lasting lets the state of TLS outlive the process. Its connections must be attached before they are read.
 	Lasting bool
 }
 

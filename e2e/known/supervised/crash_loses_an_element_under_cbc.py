@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A supervised gateway crashes between a TLS 1.2 client's pop and its reply, and the element is lost."""
+"""A supervised gateway crashes between a pop and its reply under TLS 1.2 with CBC, and the element is lost."""
 
 import ssl
 
@@ -12,7 +12,8 @@ nodes = cluster(addrs, partitions=PARTITIONS)
 addr, supervisor = supervised(addrs, *flags)
 queue = key_of(3, PARTITIONS)
 context = ssl.create_default_context(cafile=cert)
-context.maximum_version = ssl.TLSVersion.TLSv1_3 if CONTROL else ssl.TLSVersion.TLSv1_2
+context.maximum_version = ssl.TLSVersion.TLSv1_2
+context.set_ciphers("ECDHE+AESGCM" if CONTROL else "ECDHE+AES128+SHA1")
 pop, lost, ran = ("LPOP", queue), 0, 0
 for _ in range(3):
     time.sleep(1.2)
