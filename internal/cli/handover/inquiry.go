@@ -24,15 +24,19 @@ const (
 type Nodes struct {
 	Addrs []string
 	TLS   *tls.Config
+	// Cluster is the one that the writes were sent to. Any other would say that they have not run.
+	Cluster string
 }
 
 // inquiry asks the nodes what has become of a crashed gateway's writes.
 type inquiry struct {
 	Nodes
 	patience time.Duration
+	// strangers has the addresses that have led to another cluster. They guide no more, or a near one always would.
+	strangers sync.Map
 }
 
-func newInquiry(nodes Nodes) *inquiry { return &inquiry{nodes, firstPatience} }
+func newInquiry(nodes Nodes) *inquiry { return &inquiry{Nodes: nodes, patience: firstPatience} }
 
 // run returns once all are settled, or ctx has ended. It may then be called again.
 func (q *inquiry) run(ctx context.Context, all []*series) {
@@ -54,7 +58,7 @@ func (q *inquiry) run(ctx context.Context, all []*series) {
 			var asking sync.WaitGroup
 			for r, some := range byRoute {
 				asking.Go(func() {
-					if ask(step, r, q.TLS, slices.Clone(some)); ctx.Err() != nil { // which says nothing against that node
+					if q.ask(step, r, slices.Clone(some)); ctx.Err() != nil { // which says nothing against that node
 						for _, s := range some {
 							s.addr = cmp.Or(s.addr, r.addr)
 						}
@@ -76,18 +80,19 @@ func (q *inquiry) step(ctx context.Context, do func(context.Context)) {
 }
 
 // quickest returns the first node to answer, even with a refusal, or "" if none does.
-func (n Nodes) quickest(ctx context.Context) (guide string) {
-	drawn := rand.Perm(len(n.Addrs))[:min(len(n.Addrs), mostGuides)]
+func (q *inquiry) quickest(ctx context.Context) (guide string) {
+	addrs := slices.DeleteFunc(slices.Clone(q.Addrs), func(addr string) bool { _, is := q.strangers.Load(addr); return is })
+	drawn := rand.Perm(len(addrs))[:min(len(addrs), mostGuides)]
 	answered := make(chan string, len(drawn))
 	for _, i := range drawn {
 		go func() {
-			conn, err := client.Dial(ctx, n.Addrs[i], client.Login{TLS: n.TLS})
+			conn, err := client.Dial(ctx, addrs[i], client.Login{TLS: q.TLS})
 			if err == nil {
 				defer conn.Close()
 				_, err = conn.Call(ctx, "PING")
 			}
 			if err == nil || client.Message(err) != "" {
-				answered <- n.Addrs[i]
+				answered <- addrs[i]
 			} else {
 				answered <- ""
 			}
@@ -102,8 +107,8 @@ func (n Nodes) quickest(ctx context.Context) (guide string) {
 }
 
 // ask gives up at any error, since whatever is left unanswered is asked again.
-func ask(ctx context.Context, r route, config *tls.Config, some []*series) {
-	login := client.Login{TLS: config}
+func (q *inquiry) ask(ctx context.Context, r route, some []*series) {
+	login := client.Login{TLS: q.TLS}
 	if r.password != "" {
 		login.User, login.Password = r.user, r.password
 	}
@@ -112,6 +117,14 @@ func ask(ctx context.Context, r route, config *tls.Config, some []*series) {
 		return
 	}
 	defer conn.Close()
+	if id, err := conn.Identify(ctx); err != nil {
+		return
+	} else if id.Cluster != q.Cluster {
+		if id.Cluster != "" { // or it may yet join
+			q.strangers.Store(r.addr, true)
+		}
+		return
+	}
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	replies := client.NewReader(conn, r.addr)
 	for len(some) > 0 {

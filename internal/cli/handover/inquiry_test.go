@@ -11,6 +11,29 @@ import (
 	"example.com/baton/internal/front/trail"
 )
 
+// An address that the gateway was given can pass to another cluster, which knows none of its writes.
+func TestAnInquiryTakesNoAnswerFromAnotherCluster(t *testing.T) {
+	start := func(n *busyNode, delay time.Duration) string {
+		l := must(net.Listen("tcp", "127.0.0.1:0"))
+		t.Cleanup(func() { _ = l.Close() })
+		go func() {
+			for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+				time.AfterFunc(delay, func() { new(*n).serve(conn) })
+			}
+		}()
+		return l.Addr().String()
+	}
+	addrs := []string{start(&busyNode{cluster: "other"}, 0), start(&busyNode{cluster: "own", replies: []string{":1"}}, 50*time.Millisecond)}
+	r := &trail.Remains{Replies: map[uint64][]byte{}, Unanswered: map[uint64]trail.Number{0: {ID: 7, Number: 1, Floor: 1}}}
+	all := seriesOf([]orphan{{moved: &moving.Moved{Remains: r}}})
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	newInquiry(Nodes{Addrs: addrs, Cluster: "own"}).run(ctx, all)
+	if all[0].conclude(); string(r.Replies[0]) != ":1" {
+		t.Errorf("the write that ran has the reply %q, and %d are in doubt", r.Replies[0], len(r.Unanswered))
+	}
+}
+
 func TestAnInquiryReachesANodeThatIsFarOrListedLast(t *testing.T) {
 	for name, c := range map[string]struct {
 		delay time.Duration

@@ -69,7 +69,9 @@ func (f *Family) Salvage(left Leavings, nodes Nodes) (count Salvaged, err error)
 	if len(left) > 0 {
 		g.NumberAfter(lastID)
 	}
-	nodes.Addrs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(nodes.Addrs, k.Briefing().Nodes)))) // the seeds may all have been retired
+	last := k.Briefing()
+	nodes.Cluster = last.Cluster
+	nodes.Addrs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(nodes.Addrs, last.Nodes)))) // the seeds may all have been retired
 	asking, open := newInquiry(nodes), seriesOf(orphans)
 	// joinBy gives g the orphans that are settled by then, and those whose unsettled writes are none to wait for.
 	joinBy := func(limit time.Duration, waitsFor func(trail.Number) bool) (adopted int) {

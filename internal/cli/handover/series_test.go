@@ -14,6 +14,7 @@ import (
 
 // busyNode has one id, whose writes are all INCRs of one key. After every second request it runs one that a dead gateway has sent.
 type busyNode struct {
+	cluster               string
 	replies               []string // by number, less one
 	sent, count, requests int
 }
@@ -25,7 +26,7 @@ func (n *busyNode) serve(conn net.Conn) {
 		if in.Err() != nil {
 			return
 		} else if len(words) < 6 {
-			_, _ = fmt.Fprint(conn, "+OK\r\n")
+			_, _ = fmt.Fprintf(conn, "*2\r\n+cluster\r\n+%s\r\n", n.cluster)
 			continue
 		}
 		status, reply := n.answer(words[0] == "ONCE.SKIP", must(strconv.Atoi(words[5].(string))))
