@@ -15,6 +15,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/testing/testcluster"
 )
 
@@ -186,7 +187,8 @@ func TestLostListsAllThatItCanAndNamesTheRest(t *testing.T) {
 	kill()
 	west.cli("promote")
 
-	// The former primary trims the start of partition 0's lost writes.
+	// Without the standby's hold, the former primary trims the start of partition 0's lost writes.
+	east.cli("forget", history.StandbyName)
 	app, before := appOf(t, east.cluster), east.status()
 	for !trimmedPast(before, east.status()) {
 		east.must(app.Set(ctx, first, strings.Repeat("x", 1<<20), 0).Err())

@@ -18,6 +18,7 @@ import (
 
 	"example.com/baton/internal/cli/local"
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/testing/testcluster"
 )
 
@@ -342,7 +343,9 @@ func TestAStandbyThatHasMissedTooMuchLoadsAgain(t *testing.T) {
 			east, west, ctx := r.east, r.west, t.Context()
 			kill := r.ship(east, west)
 			awaitMark(west)
-			kill()
+			if kill(); strings.Contains(limit, "history") {
+				east.cli("forget", history.StandbyName) // whose hold outranks the budget
+			}
 			app, before, term := appOf(t, east.cluster), east.status(), west.status().Reign.Term
 			east.must(app.Set(ctx, "seat", "sold", 0).Err())
 			for i := 0; i < 100 || strings.Contains(limit, "history") && !trimmedPast(before, east.status()); i++ {

@@ -15,6 +15,7 @@ Each wanted one more exception, and so did the [limit on age](history-age.md), w
 Copies only say who would miss a segment: a named consumer, a fill, a restart. The keeper works out the strongest claim against it, and trims if that outranks them all. `keeper/trim.go` has the order.
 
 - **A set budget outranks named consumers, and the default does not.** An operator who wrote a number meant it. A default is our guess, and should not cost anyone data.
+- **The standby outranks a set budget,** since [its unread changes may be the only copy](bugs/a-budget-trimmed-a-promotions-lost-writes.md).
 - **The disk outranks both budgets.** Refusing writes stops every application, while a trim costs a consumer one snapshot. Trimming starts a journal's size before writes would be refused. It stops at half the size of the data, below which each checkpoint would rewrite every snapshot.
 - **History past the budget spares a twentieth of the disk,** so that a forgotten name does not starve other programs. History inside the budget does not, since a twentieth of a large shared disk may never be free.
 - **A fill outranks a set budget, up to four times it.** Without a bound a slow fill would make the budget meaningless. While history is kept for a fill, the source tells it to hurry, and it drops the gentle pace of a move.

@@ -16,14 +16,13 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | A stop cuts a pipeline that has a gap, or trickles | `…ADrainCutsAPipeline` (two) | [Yes](bugs/open-a-stop-cuts-a-pipeline-with-a-gap.md) |
 | A connection that has written is closed for memory | none | [In part](bugs/oversized-request-repeated-earlier-writes.md) |
 | A promotion loses writes, and the old primary serves on | `both_regions_sell_a_seat.py` | No; a switchover is not built |
-| A budget trims those writes before they are listed | none | No |
+| A full disk or a limit on age trims those writes before they are listed | none | [In part](bugs/a-budget-trimmed-a-promotions-lost-writes.md); the rest is a choice |
 | One partition's outage stops a standby's mark | `one_partition_stops_a_standbys_mark.py` | [Argued](bugs/a-slow-node-aged-the-mark.md) |
 | A standby falls behind at half its link | `keepup/standby_falls_behind_at_half_its_link.py` | A trial patch reached 56% of the link, from 44% |
 | Later databases overfill a standby's node | none | [In part](bugs/a-new-standby-overfilled-its-nodes.md) |
-| Two old disks lose writes, or erase the third | `…TwoDisksFromAMomentAgo`, `…TwoOldDisksThatHaveOutgrown` | [Yes](bugs/limit-two-old-disks.md) |
-| Tails raise no warning, and only eight are kept | none | [In part](bugs/last-writes-dropped-after-a-restart.md) |
+| Two old disks lose writes | `…TwoDisksFromAMomentAgo` | [Yes](bugs/limit-two-old-disks.md) |
 | Old disks under most voters, a lone node or a clone | `lone_voters_old_disk.py`, `clone_out_of_reach.py` | [Argued](bugs/limit-clones-and-lone-disks.md) |
-| A cut at a mark or at damage sets nothing aside | none | No |
+| A cut at a mark, or at damage on a full disk, sets nothing aside | none | [In part](bugs/salvage-erased-what-followed-the-damage.md) |
 | A recovery or promotion drops a message | `…ARecoveryDropsAMessage` | [Argued](bugs/recovered-home-dropped-waiting-mail.md) |
 | A wrong clock before a reboot and another after it end all holds | `…OneWrongClockBeforeAPowerCut` | No |
 | Keys expire early after a pause that stopped a clock | none | [In part](bugs/a-power-cut-after-a-pause-ended-holds-early.md) |

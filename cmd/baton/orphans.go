@@ -23,8 +23,8 @@ copies, or prints what they hold in the lines of baton follow.
 A node that was removed or replaced cannot return. Stop it, and give --compare
 with its folder: the cluster is then asked which of its changes it lacks.
 
-A power cut can leave tails, which are the writes that were under way. Read them
-with --tails if nodes started on old disks: they may then have been acknowledged.`,
+A promotion, damage or a restart of a whole set can cut off a partition's last
+changes. Read those with --tails. After a plain power cut none was acknowledged.`,
 		Example: `  baton orphans /var/lib/baton
   baton orphans /var/lib/baton --changes --json
   baton orphans /var/lib/baton --compare --addr db1:7000`,

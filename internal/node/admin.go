@@ -175,7 +175,7 @@ func (m *member) Census(q agent.Question) *agent.Census {
 	c.Usage.LackingHistory, c.Usage.HistoryWarning = m.lackingHistory(), m.keeper.Backlog().Warning()
 	c.Usage.LastTrims = m.lastTrims()
 	var noRoom bool
-	c.Usage.Orphans, noRoom = m.keeper.Orphans()
+	c.Usage.Orphans, c.Usage.Tails, noRoom = m.keeper.Orphans()
 	if c.Problem == "" && noRoom {
 		c.Problem = noRoomForOrphan
 	}

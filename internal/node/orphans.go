@@ -14,21 +14,28 @@ import (
 	"example.com/baton/internal/storage/store"
 )
 
-const noRoomForOrphan = "its disk has no room to set aside a copy with changes that a recovery gave up, so that is not refilled"
+const noRoomForOrphan = "its disk has no room to set aside changes that were given up, so a copy waits"
 
-// orphanWarnings lasts until the operator has taken the orphans' files away.
-func orphanWarnings(nodes []admin.Node) []string {
-	var names []string
+// orphanWarnings last until the operator has taken the files away.
+func orphanWarnings(nodes []admin.Node) (warnings []string) {
+	var orphans, tails []string
 	for _, n := range nodes {
 		if n.Orphans > 0 {
-			names = append(names, n.Name)
+			orphans = append(orphans, n.Name)
+		}
+		if n.Tails > 0 {
+			tails = append(tails, n.Name)
 		}
 	}
-	if len(names) == 0 {
-		return nil
+	warn := func(names []string, changes, flag string) {
+		if len(names) > 0 {
+			warnings = append(warnings, fmt.Sprintf("%s are set aside on %s: read them there with baton orphans%s, and then move the files away",
+				changes, strings.Join(names, ", "), flag))
+		}
 	}
-	return []string{"changes that a recovery gave up are set aside on " + strings.Join(names, ", ") +
-		": read them there with baton orphans, and then move the files away"}
+	warn(orphans, "changes that a recovery gave up", "")
+	warn(tails, "changes that a restart, a promotion or damage cut off", " --tails")
+	return warnings
 }
 
 // SetAsideOrphans loads the folder of a stopped node of a cluster, and sets aside each copy that is orphaned. It then

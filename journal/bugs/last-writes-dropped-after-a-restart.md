@@ -10,7 +10,7 @@ No server can tell the two apart. In one run, a write is saved and two disks are
 
 **Fix.** An active that ran through the failure has every saved record, so what it lacks was never acknowledged. One that has only its disk's word for that tags its branch's id. A copy whose last changes such a branch has replaced first writes just those records to a file, its **tail**, and is then cut as before. Only branches up to the first after the copy's own count, so a later restart makes no tail of an earlier failover.
 
-A tail raises no warning, and only `baton orphans --tails` prints it, so nobody replays it by mistake. A node keeps the last eight of each partition. With `history-age` a tail goes when its first record is due, as history does: the write's own value may have been deleted since, so no server can keep it longer and meet that limit.
+Only `baton orphans --tails` prints a tail, so nobody replays it by mistake. At first it raised no warning, and a node kept eight. [Both have changed](tails-went-unnoticed.md). With `history-age` a tail goes when its first record is due, as history does: the write's own value may have been deleted since, so no server can keep it longer and meet that limit.
 
 ## What a plain power cut costs
 

@@ -16,9 +16,12 @@ The same holds for a majority of the voters and their map.
 
 ## A third disk that comes back late
 
-It [finds the loss](pruned-log-hid-a-loss.md) as long as the active lists a branch that began before its last saved change. It is erased if the partition has written past that sequence, and has then had 256 role changes and a trim.
+It [finds the loss](pruned-log-hid-a-loss.md) as long as the active lists a branch that began before its last saved change. It was erased if the partition had written past that sequence, and had then had 256 role changes and a trim. The pruned log could not tell it from a node that was only away.
 
-It cannot tell. In one run the others lose its last 1,000 writes and take 2,000 more. In another they lose nothing, and take 1,000 that leave the same keys. After the trim, both runs list branches at the same sequences, and the third disk is the same.
+Setting aside every copy that cannot tell was built, and undone. With no old disk it wrote an orphan too, and status said that changes had been given up.
 
-Setting aside every copy that cannot tell was built, and saved all 1,000 writes on real processes. But with no old disk it wrote an orphan too, and status said that changes had been given up.
-That brings back [an earlier bug](orphans-listed-writes-that-were-kept.md) for a node that was only away, and keeps its deleted values past `history-age`. It was undone, since that takes one fault, and this loss takes two bad disks besides.
+**Fix.** Only a restart of the whole set can lose saved writes unasked, and its branch is tagged. While any node is down, or has only just returned, no trim prunes that branch or the one before. So the third disk finds exactly where the logs part.
+
+**Test.** `TestTheThirdDiskSetsItsWritesAsideHoweverFarTwoOldOnesHaveOutgrownIt` fails without it in all three seeds. It replaces a known issue's case, which handed the copy a log that was pruned already.
+
+**Cost.** After such a restart a failover log grows by one entry for each role change, until the missing node is back or removed. A node of v0.5.0 still prunes.

@@ -181,9 +181,9 @@ func (o *Operator) Remove(ctx context.Context, name string, dryRun bool) error {
 			return unfinished(err)
 		}
 	}
-	if node.Orphans > 0 { // status will no longer warn of them
+	if files := node.Orphans + node.Tails; files > 0 { // status will no longer warn of them
 		o.printf("the folder of %s has %s with changes that a recovery gave up: read them there with baton orphans before you delete it\n",
-			Printable(name), count(node.Orphans, "file"))
+			Printable(name), count(files, "file"))
 	}
 	if dryRun {
 		o.printf("would remove %s\n", Printable(name))

@@ -102,7 +102,7 @@ func (f *File) Keys(yield func(*changes.Event) error) error {
 
 // These come after all the changes that a file does have.
 var (
-	errGap    = errors.New("some of the changes had left its history: --keys shows their effect")
+	errGap    = errors.New("some of the changes were damaged, or had left its history: --keys shows their effect, except in a tail")
 	errUnsure = errors.New("the logs no longer show which of its changes were given up, so the cluster may have some of them too")
 )
 

@@ -31,7 +31,7 @@ func List(out io.Writer, files []*File) error {
 		fmt.Fprintf(w, "%d\t%d\t%s to %d\t%s\t%s\n", f.Database(), f.Partition, first, f.Last.Seq, written, f.Path)
 	}
 	if slices.ContainsFunc(files, func(f *File) bool { return f.Tail }) {
-		fmt.Fprintln(w, "A tail's changes were never acknowledged, unless two of its partition's nodes started on old disks.")
+		fmt.Fprintln(w, "A tail from a plain power cut was never acknowledged. One from a promotion, damage or old disks may have been.")
 	}
 	return w.Flush()
 }
@@ -40,7 +40,7 @@ func List(out io.Writer, files []*File) error {
 func MentionTails(out io.Writer, paths []string) error {
 	files, err := expand(paths, history.IsTail)
 	if err == nil && slices.ContainsFunc(files, func(f string) bool { return !slices.Contains(paths, f) }) {
-		_, err = fmt.Fprintln(out, "--tails lists the writes that were under way at a power cut, or that old disks lost")
+		_, err = fmt.Fprintln(out, "--tails lists the changes that a restart, a promotion or damage cut off")
 	}
 	return err
 }

@@ -90,6 +90,8 @@ type Usage struct {
 	LackingHistory int `json:"lacking_history"`
 	// Orphans counts the files in its folder with changes that a forced recovery gave up.
 	Orphans int `json:"orphans,omitempty"`
+	// Tails counts those with a partition's last changes, which a restart, a promotion or damage cut off.
+	Tails int `json:"tails,omitempty"`
 	// HistoryWarning names a named consumer whose unread history is over the budget, or has taken half of its room.
 	HistoryWarning string `json:"history_warning,omitempty"`
 	LastTrims      []Trim `json:"last_trims,omitempty"` // one for each cause, since it started

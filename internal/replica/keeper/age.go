@@ -112,7 +112,7 @@ func (k *Keeper) trimOld() {
 	for _, segment := range k.Shelf.Segments() {
 		age, wanted := k.ageOf(&segment)
 		if (!wanted || k.Env.HistoryAge.Due(age)) && !k.stopped.Load() {
-			k.remove(segment, Age, upkeep.Unread|upkeep.Filling)
+			k.remove(segment, Age, upkeep.Unread|upkeep.Unshipped|upkeep.Filling)
 		}
 	}
 }

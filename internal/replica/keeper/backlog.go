@@ -1,6 +1,10 @@
 package keeper
 
-import "fmt"
+import (
+	"fmt"
+
+	"example.com/baton/internal/storage/history"
+)
 
 // Backlog is the history that a node keeps for its slowest named consumer.
 type Backlog struct {
@@ -42,9 +46,6 @@ func (k *Keeper) Backlog() (b Backlog) {
 
 func (k *Keeper) watchBacklog(l limits) {
 	b := Backlog{Limit: l.disk}
-	if !k.BudgetIsDefault {
-		b.Limit = min(l.disk, l.budget)
-	}
 	readers := map[uint64]string{}
 	for _, c := range k.Copies.All() {
 		if segment, name := c.OldestUnread(); name != "" {
@@ -62,6 +63,9 @@ func (k *Keeper) watchBacklog(l limits) {
 		if b.Consumer != "" {
 			b.Bytes += segment.Bytes
 		}
+	}
+	if !k.BudgetIsDefault && (b.Consumer != history.StandbyName || k.Env.HoldHistory) {
+		b.Limit = min(l.disk, l.budget)
 	}
 	b.Alarming = b.Bytes > min(l.budget, b.Limit/2)
 	if was := k.Backlog(); b.Alarming && !was.Alarming || b.Aging && !was.Aging {

@@ -6,6 +6,7 @@ import (
 
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/admit"
+	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -14,7 +15,7 @@ func TestTheStrongestClaimOnHistoryDecides(t *testing.T) {
 	const segments, recordsEach, needed = 10, 100, 2
 	for name, test := range map[string]struct {
 		byDefault, hold, consumer, fill bool
-		subscriber                      bool
+		subscriber, standby             bool
 		budget, fits                    int // in segments; 0 for four, and for a roomy disk
 		left                            int
 		refuses, warns                  bool
@@ -33,15 +34,20 @@ func TestTheStrongestClaimOnHistoryDecides(t *testing.T) {
 		"a fill outranks a set budget":                   {fill: true, left: 8},
 		"within a margin":                                {budget: 1, fill: true, left: 1},
 		"and not the disk":                               {fill: true, fits: 4, left: 4},
+		"a standby outranks a set budget":                {budget: 1, consumer: true, standby: true, left: 8, warns: true},
+		"and yields to the disk":                         {consumer: true, standby: true, fits: 4, left: 4},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 1)
 			defer r.close()
 			r.boot(false)
-			k, a := r.keeper, r.actives[0]
+			k, a, reading := r.keeper, r.actives[0], "indexer"
+			if test.standby {
+				reading = history.StandbyName
+			}
 			for n := range segments {
 				if end := a.log[len(a.log)-1]; n == needed && test.consumer {
-					reader := record.Consumer{Name: "indexer", Owner: 1, Branch: end.branch, Seq: end.Seq()}
+					reader := record.Consumer{Name: reading, Owner: 1, Branch: end.branch, Seq: end.Seq()}
 					a.log = append(a.log, &entry{reader.Record(end.Seq(), 1), end.branch})
 				} else if n == needed && test.fill {
 					k.Copies.Get(0).Pin().MoveTo(record.Index(len(a.log) + 1))
@@ -76,7 +82,7 @@ func TestTheStrongestClaimOnHistoryDecides(t *testing.T) {
 			if full := k.Full(); full != admit.None != test.refuses {
 				t.Errorf("the node's limit is %d, want writes refused to be %t", full, test.refuses)
 			}
-			if warning := k.Backlog().Warning(); strings.Contains(warning, "indexer") != test.warns || strings.Contains(r.logged.String(), "far behind") != test.warns {
+			if warning := k.Backlog().Warning(); strings.Contains(warning, reading) != test.warns || strings.Contains(r.logged.String(), "far behind") != test.warns {
 				t.Errorf("the warning is %q, and the log %q; want one to be %t", warning, &r.logged, test.warns)
 			}
 		})

@@ -194,8 +194,9 @@ func (k *Keeper) load(s *source) error {
 		k.Log.Error("a copy is damaged, and will be refilled from its peers", "partition", c.ID(), "error", err)
 		fallthrough
 	case err == nil && s.harm == lostJournal:
-		c.Salvage()
-		err = k.mark(c, s.copy)
+		if err = k.salvage(c, s); err == nil {
+			err = k.mark(c, s.copy)
+		}
 	case err == nil && s.harm == mayLack:
 		c.Distrust()
 		err = k.mark(c, s.copy)

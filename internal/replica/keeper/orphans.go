@@ -2,7 +2,6 @@ package keeper
 
 import (
 	"errors"
-	"slices"
 	"sync/atomic"
 
 	"example.com/baton/internal/format"
@@ -21,20 +20,28 @@ type orphans struct {
 	counted bool         // at least once; only the upkeep thread uses it
 }
 
-// SetAsideSoon gives the upkeep thread the present list of orphans.
+// SetAsideSoon takes the present list of orphans. The upkeep thread gets the whole ones.
 func (k *Keeper) SetAsideSoon(copies []*partition.Copy) {
-	if len(copies) == 0 {
+	var whole, tails []*partition.Copy
+	for _, c := range copies {
+		if c.OnlyTail() {
+			tails = append(tails, c)
+		} else {
+			whole = append(whole, c)
+		}
+	}
+	if k.writeTails(tails); len(whole) == 0 {
 		return
 	}
-	k.orphans.waiting.Store(new(slices.Clone(copies)))
+	k.orphans.waiting.Store(new(whole))
 	if !k.orphans.noRoom.Load() {
 		k.upkeep.Notify()
 	}
 }
 
-// Orphans counts the orphans' files in the folder, and reports whether there is an orphan that has no room for one.
-func (k *Keeper) Orphans() (files int, noRoom bool) {
-	return int(k.orphans.files.Load()), k.orphans.noRoom.Load()
+// Orphans counts the files of orphans and of tails in the folder, and reports whether one more has no room.
+func (k *Keeper) Orphans() (orphans, tails int, noRoom bool) {
+	return int(k.orphans.files.Load()), int(k.tails.count.Load()), k.orphans.noRoom.Load() || k.tails.noRoom.Load()
 }
 
 func (k *Keeper) tendOrphans() {
@@ -43,7 +50,7 @@ func (k *Keeper) tendOrphans() {
 	for i := 0; waiting != nil && i < len(*waiting) && !k.stopped.Load(); i++ {
 		c := (*waiting)[i]
 		k.measure()
-		if !c.OnlyTail() && c.SnapshotNeed().NextBytes > k.Free() { // trying would take the last of the disk from the other copies
+		if c.SnapshotNeed().NextBytes > k.Free() { // trying would take the last of the disk from the other copies
 			noRoom = true
 			continue
 		}
@@ -53,7 +60,7 @@ func (k *Keeper) tendOrphans() {
 		}
 	}
 	o.noRoom.Store(noRoom)
-	k.tendTails(waiting != nil)
+	k.tendTails()
 	if o.counted && waiting == nil && o.files.Load() == 0 {
 		return
 	}
@@ -63,30 +70,26 @@ func (k *Keeper) tendOrphans() {
 	}
 }
 
-// SetAside writes an orphan's file.
+// SetAside writes a whole orphan's file.
 func (k *Keeper) SetAside(c *partition.Copy, into host.Disk) (err error) {
-	k.Scheduler.Run(scheduler.Snapshot, func(j *scheduler.Job) { err = k.setAside(c, into, j) })
+	k.Scheduler.Run(scheduler.Snapshot, func(j *scheduler.Job) {
+		var s *partition.SettingAside
+		if s, err = c.StartSettingAside(); err != nil {
+			return
+		}
+		err = k.setAside(&s.Orphan, into, func(w *history.OrphanWriter) error {
+			if err := eachBlock(s.Keys, j, w.Keys); err != nil {
+				return err
+			}
+			return k.addRecords(w, s.Records, j.Step)
+		})
+		s.Finish(err == nil)
+	})
 	return err
 }
 
-func (k *Keeper) setAside(c *partition.Copy, into host.Disk, j *scheduler.Job) (err error) {
-	s, err := c.StartSettingAside()
-	if err != nil {
-		return err
-	}
-	defer func() { s.Finish(err == nil) }()
-	s.Orphan.NotForEarlier = k.Env.HistoryAge != 0 && k.Env.FormatLevel() < format.Level5
-	if s.Orphan.IsIn(into) {
-		return into.Sync() // which a killed process may have left undone
-	}
-	w := history.CreateOrphan(into, k.Env.Owner(), &s.Orphan)
-	defer w.Discard()
-	if !s.Orphan.Tail {
-		if err := eachBlock(s.Snapshotting, j, w.Keys); err != nil {
-			return err
-		}
-	}
-	for _, e := range s.Records {
+func (k *Keeper) addRecords(w *history.OrphanWriter, records []partition.Extent, step func(bytes int)) error {
+	for _, e := range records {
 		err := e.Load(k.disk, nil)
 		if blockfile.Damaged(err) { // or trimmed just now; the keys have its effect
 			continue
@@ -97,15 +100,32 @@ func (k *Keeper) setAside(c *partition.Copy, into host.Disk, j *scheduler.Job) (
 		if err != nil {
 			return err
 		}
-		j.Step(len(e.Run))
+		step(len(e.Run))
+	}
+	return nil
+}
+
+// setAside is the one place that keeps what a node is about to erase.
+func (k *Keeper) setAside(o *history.Orphan, into host.Disk, fill func(*history.OrphanWriter) error) error {
+	o.NotForEarlier = k.Env.HistoryAge != 0 && k.Env.FormatLevel() < format.Level5
+	if o.IsIn(into) {
+		return into.Sync() // which a killed process may have left undone
+	}
+	w := history.CreateOrphan(into, k.Env.Owner(), o)
+	defer w.Discard()
+	if err := fill(w); err != nil {
+		return err
 	}
 	if err := w.Commit(); err != nil {
 		return err
 	}
-	log := k.Log.With("partition", c.ID(), "after", s.Orphan.Kept, "through", s.Orphan.Last.Seq, "file", s.Orphan.Name())
-	if s.Orphan.Tail {
-		log.Info("set aside changes that were under way when the partition stopped: baton orphans --tails reads them")
-	} else {
+	log := k.Log.With("partition", o.Partition, "after", o.Kept, "through", o.Last.Seq, "file", o.Name())
+	switch {
+	case o.Salvaged:
+		log.Info("set aside the changes beyond the damage, until the partition is known to have them")
+	case o.Tail:
+		log.Warn("set aside changes that the partition goes on without: baton orphans --tails reads them")
+	default:
 		log.Warn("set aside a copy with changes that a recovery gave up: baton orphans reads it")
 	}
 	return nil

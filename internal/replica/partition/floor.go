@@ -51,13 +51,7 @@ func (c *Copy) dropAbandoned(t *Tick) bool {
 	if cut.Epoch == 0 || cut.Epoch != c.log.Branch.ID.Epoch() {
 		return true
 	}
-	kept, _ := c.log.At(c.endAfterCut(cut.Keep))
-	if kept.Seq < c.log.Last.Seq && !c.vetting.Abandon(&c.log, t.Map, c.id, kept.Seq) {
-		c.lead.began = t.Now // the epoch's deadline runs from when the file is written
-		return false
-	}
-	c.cut(kept.Index)
-	return true
+	return c.abandon(c.endAfterCut(cut.Keep), t)
 }
 
 // endAfterCut returns the last record that a forced recovery's cut leaves. A record that is known to be saved voids the cut.

@@ -236,6 +236,11 @@ func (n *node) work() {
 		n.longWork = n.longWork[1:]
 		work()
 	}
+	for _, c := range n.duties.Orphans {
+		if c.OnlyTail() {
+			_ = n.keeper.SetTailAside(c) // the list may be from before the last one was written
+		}
+	}
 }
 
 // sync lets n's journal write what it has. Any other use of n's disk may do so too.

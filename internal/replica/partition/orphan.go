@@ -125,46 +125,87 @@ func (c *Copy) OnlyTail() bool {
 	return c.vetting.OnlyTail()
 }
 
-// SettingAside is an orphan that is being written to a file: a snapshot, and the records that go with it. The
-// snapshot of a tail is not read.
+// abandon is how an active drops changes that were, or may have been, acknowledged: once a tail has those after keep.
+// It reports whether they are gone.
+func (c *Copy) abandon(keep record.Index, t *Tick) bool {
+	kept, _ := c.log.At(min(keep, c.log.Last.Index))
+	if kept.Seq < c.log.Last.Seq && !c.vetting.Abandon(&c.log, t.Map, c.id, kept.Seq) {
+		c.lead.began = t.Now // the epoch's deadline runs from when the file is written
+		return false
+	}
+	c.cut(kept.Index)
+	return true
+}
+
+// SettingAside is an orphan that is being written to a file: a snapshot, and the records that go with it.
 type SettingAside struct {
-	*Snapshotting
+	Keys     *Snapshotting // nil for a tail
 	Orphan   history.Orphan
 	Records  []Extent
+	copy     *Copy
 	recovery upkeep.Recovery
 }
 
-// StartSettingAside fixes what an orphan's file will hold. End it with Finish.
+// StartSettingAside fixes what a whole orphan's file will hold. End it with Finish.
 func (c *Copy) StartSettingAside() (*SettingAside, error) {
 	ticket := &Ticket{copy: c}
 	if !ticket.lockWhen(func() bool { c.apply(); return c.maySnapshot() }) {
 		return nil, ErrBusy
 	}
 	defer ticket.unlock(false)
-	orphanedBy, setAside := c.vetting.Orphan()
-	if setAside {
-		return nil, ErrSpoiled // it has been set aside since it was listed
+	s, l := c.newSettingAside(false), &c.log
+	if s == nil {
+		return nil, ErrSpoiled
 	}
-	l, settings := &c.log, &c.env.Settings
-	s := &SettingAside{Snapshotting: c.startSnapshot(ticket), recovery: orphanedBy}
-	kept, unsure := c.vetting.Kept()
-	s.Orphan = history.Orphan{
-		Cluster: uint64(settings.Cluster), History: uint64(settings.History), Partitions: settings.Partitions, Partition: c.id,
-		Kept: kept, Unsure: unsure, Last: l.Last, LastMs: l.TimeMs, Branches: slices.Clone(l.Branches), Base: s.base,
-	}
+	s.Keys = c.startSnapshot(ticket)
+	s.Orphan.Base = s.Keys.base
 	next := c.keys.Applied() + 1
-	if c.vetting.OnlyTail() {
-		next = firstAfter(l, kept)
-		s.Orphan.Tail, s.Orphan.Base = true, history.Base{}
-		_, s.Orphan.Base.TimeMs = l.At(min(next, l.Last.Index))
-	} else if applied, _ := l.At(c.keys.Applied()); max(kept, l.Floor().Seq) < applied.Seq {
-		next, _ = l.Seek(max(kept, l.Floor().Seq))
+	if applied, _ := l.At(c.keys.Applied()); max(s.Orphan.Kept, l.Floor().Seq) < applied.Seq {
+		next, _ = l.Seek(max(s.Orphan.Kept, l.Floor().Seq))
 	}
-	for next <= l.Last.Index {
+	s.readFrom(next)
+	return s, nil
+}
+
+// StartTail is StartSettingAside for a tail, which waits for nothing.
+func (c *Copy) StartTail() (*SettingAside, error) {
+	c.lock()
+	defer c.unlock()
+	s, l := c.newSettingAside(true), &c.log
+	if s == nil {
+		return nil, ErrSpoiled
+	}
+	next := firstAfter(l, s.Orphan.Kept)
+	_, s.Orphan.Base.TimeMs = l.At(min(next, l.Last.Index))
+	s.readFrom(next)
+	return s, nil
+}
+
+// newSettingAside returns nil if the copy has been set aside, or vetted otherwise, since it was listed.
+func (c *Copy) newSettingAside(tail bool) *SettingAside {
+	orphanedBy, setAside := c.vetting.Orphan()
+	if setAside || c.vetting.OnlyTail() != tail {
+		return nil
+	}
+	s := &SettingAside{Orphan: c.describeOrphan(), copy: c, recovery: orphanedBy}
+	s.Orphan.Tail = tail
+	s.Orphan.Kept, s.Orphan.Unsure = c.vetting.Kept()
+	return s
+}
+
+func (c *Copy) describeOrphan() history.Orphan {
+	l, settings := &c.log, &c.env.Settings
+	return history.Orphan{
+		Cluster: uint64(settings.Cluster), History: uint64(settings.History), Partitions: settings.Partitions, Partition: c.id,
+		Last: l.Last, LastMs: l.TimeMs, Branches: slices.Clone(l.Branches),
+	}
+}
+
+func (s *SettingAside) readFrom(next record.Index) {
+	for l := &s.copy.log; next <= l.Last.Index; {
 		e := l.Read(next, l.Last.Index, log.MaxChunkBytes)
 		s.Records, next = append(s.Records, e), e.Last+1
 	}
-	return s, nil
 }
 
 // firstAfter returns the first record in memory that has a later change.
@@ -178,7 +219,9 @@ func firstAfter(l *log.Log, seq record.Seq) record.Index {
 
 // Finish ends it. If the file is durable, the copy is then free to be cut, refilled or removed.
 func (s *SettingAside) Finish(durable bool) {
-	s.Close(false)
+	if s.Keys != nil {
+		s.Keys.Close(false)
+	}
 	c := s.copy
 	c.lock()
 	defer c.unlock()

@@ -5,7 +5,6 @@ import (
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/storage/record"
-	"example.com/baton/internal/testing/known"
 )
 
 func TestACopyThatIsOlderThanTheOneKeptIsNoOrphan(t *testing.T) {
@@ -60,10 +59,4 @@ func returnAfterAPrune(t *testing.T, began record.Seq) (setAside bool) {
 func TestSavedChangesAreSetAsideIfAPrunedLogBeginsBeforeThem(t *testing.T) {
 	want(t, "it is an orphan", returnAfterAPrune(t, 1), true)
 	want(t, "it is an orphan, if the log begins just after them", returnAfterAPrune(t, 2), false)
-}
-
-// The old disks passed the floor. They had one change, and made eight others before the oldest branch that is left: journal/bugs/limit-two-old-disks.md
-func TestKnownIssueTwoOldDisksThatHaveOutgrownTheThirdEraseIt(t *testing.T) {
-	setAside := returnAfterAPrune(t, 9)
-	known.Issue(t, !setAside, "the copy is set aside: %v", setAside)
 }

@@ -7,6 +7,7 @@ import (
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/replica/files"
+	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -25,6 +26,8 @@ const (
 	UnreadBehind
 	// Unvetted says that a forced recovery may have given the records up, and that they have not been set aside.
 	Unvetted
+	// Unshipped goes with Unread, for a standby. If that has been promoted, no other cluster has the records.
+	Unshipped
 	// Elsewhere is never held, only overruled. It says that the trim is for this node's disk, so other copies may keep the records.
 	Elsewhere
 )
@@ -32,13 +35,17 @@ const (
 func (v View) holdOn(p *files.Prefix, unvetted func() bool) (hold Hold) {
 	// A consumer before the trim point has lost its place already. One that waits for older history has not.
 	from, to := v.Files.TrimPoint(v.Log, false).Seq, min(p.End, v.Log.SavedPoint().Seq)
+	unread := Unread
+	if v.catchingUp {
+		unread = UnreadBehind
+	}
 	for r := range v.Names.Named {
 		if from <= r.Seq && r.Seq < to {
-			hold = Unread
+			hold |= unread
+			if r.Name == history.StandbyName {
+				hold |= Unshipped
+			}
 		}
-	}
-	if hold == Unread && v.catchingUp {
-		hold = UnreadBehind
 	}
 	if v.Files.Pinned(v.Log, p) {
 		hold |= Filling
@@ -62,8 +69,9 @@ func (v View) Holds(segment uint64, unvetted func() bool) Hold {
 
 // Trim drops the copy's history up to the end of its part in a segment, and returns where that is, or zero
 // if it has no part there. If the copy has holds on it besides the overruled ones, it drops nothing and returns those.
-// The failover log keeps at least its spared newest branches.
-func (v View) Trim(segment uint64, overruled Hold, unvetted func() bool, spared int) (through record.Point, hold Hold) {
+// The failover log keeps at least its spared newest branches. While a node is missing it keeps all since its first
+// restart too: only those can show that node what two old disks have lost.
+func (v View) Trim(segment uint64, overruled Hold, unvetted func() bool, spared int, missing bool) (through record.Point, hold Hold) {
 	p, found := v.Files.PrefixThrough(v.Log, segment)
 	if !found {
 		return through, Free
@@ -77,6 +85,9 @@ func (v View) Trim(segment uint64, overruled Hold, unvetted func() bool, spared 
 	listed := max(bounds.Gone.Seq, l.Branches[max(0, len(l.Branches)-ToldBranches)].Seq)
 	if spared > 0 {
 		listed = min(listed, l.Branches[max(0, len(l.Branches)-spared)].Seq)
+	}
+	if k := slices.IndexFunc(l.Branches[1:], record.Branch.Restarts); missing && k >= 0 {
+		listed = min(listed, l.Branches[1+k].Seq)
 	}
 	l.Branches = l.Branches.Prune(min(l.Floor().Seq, bounds.Trimmed.Seq, listed))
 	return record.Point{Index: p.Last.Last, Seq: p.End}, Free

@@ -15,7 +15,7 @@ import (
 // A recovery from two old disks gives changes up too, as does a restore that loads a partition anew, and no map tells of
 // those. So a copy is vetted once more before it discards changes that the active is not known to have. It cannot
 // know whether its last few were saved. If it took a restart to drop those, it sets just them aside, as a tail. So does
-// the copy that a forced recovery keeps, if it must drop its last records.
+// the copy that a forced recovery keeps, if it must drop its last records, and a promoted active with those past the mark.
 //
 // None of this is stored. A node that restarts vets its copies again.
 type Vetting struct {

@@ -23,15 +23,16 @@ import (
 // The keys are as of the Orphan's Base. The records are those that were given up, as far as the history still had them,
 // and all that follow the Base: a copy cannot tell which of its last records were acknowledged.
 //
-// A tail is such a file with no keys. It has the last changes of a log that a restart of its partition went on without.
-// After a power cut nobody was told of those, but after a start on two old disks somebody may have been, and the disks
-// look the same. So it is kept without a warning, and its node removes it in the end (keeper/tails.go).
+// A tail is such a file with no keys. It has the last changes of a log that its partition went on without: those past a
+// promotion's mark or beyond damage, or those that a restart lacked. After a power cut nobody was told of the last kind,
+// but after a start on two old disks somebody may have been, and the disks look the same. A limit on age removes a tail.
 const (
 	orphanFormat blockfile.Format = "batonorp"
 
 	orphanPrefix, orphanSuffix = "partition-", ".orphan"
 	unsureSuffix               = ".unsure" + orphanSuffix
 	tailSuffix                 = ".tail"
+	salvagedInfix              = ".salvaged"
 	orphanKeys, orphanRecords  = 'k', 'r'
 )
 
@@ -46,6 +47,8 @@ type Orphan struct {
 	Unsure bool `cbor:"-"`
 	// Tail says that the file is one, as only its name does. Of its Base it has just TimeMs, which is its first record's.
 	Tail bool `cbor:"-"`
+	// Salvaged marks a tail of a damaged copy whose partition may have all its changes. That too is in the name.
+	Salvaged bool `cbor:"-"`
 	// NotForEarlier gives a tail a name by which v0.4.1 removes it. That release would keep it past a limit on age.
 	NotForEarlier bool `cbor:"-"`
 	// Last, LastMs and Branches describe the whole log.
@@ -65,6 +68,9 @@ func (o *Orphan) Name() string {
 		suffix = tailSuffix
 	case o.Unsure:
 		suffix = unsureSuffix
+	}
+	if o.Salvaged {
+		suffix = salvagedInfix + suffix
 	}
 	return fmt.Sprintf("%s%05d-%v-%d%s", orphanPrefix, o.Partition, o.Branches.At(o.Last.Index), o.Last.Seq, suffix)
 }
@@ -92,7 +98,7 @@ func ReadOrphan(disk host.Disk, name string, use func(*OrphanReader)) error {
 	return err
 }
 
-// IsTail reports whether a file has a tail's name. Those of one partition sort from the oldest to the newest.
+// IsTail reports whether a file has a tail's name.
 func IsTail(name string) bool {
 	return strings.HasPrefix(name, orphanPrefix) && endsAsTail(name)
 }
@@ -133,6 +139,11 @@ func (w *OrphanWriter) Records(first record.Index, run record.Run) error {
 	return w.add(binary.LittleEndian.AppendUint64([]byte{orphanRecords}, uint64(first)), run)
 }
 
+// Record adds one.
+func (w *OrphanWriter) Record(i record.Index, r record.Record) error {
+	return w.Records(i, record.Run(r))
+}
+
 func (w *OrphanWriter) add(head, body []byte) error {
 	w.block = append(append(w.block[:0], head...), body...)
 	w.file.Block(w.block)
@@ -157,6 +168,7 @@ type OrphanReader struct {
 // NewOrphanReader reads the description in a file of some name.
 func NewOrphanReader(from io.Reader, name string) (r *OrphanReader, err error) {
 	r = &OrphanReader{Orphan: Orphan{Unsure: strings.HasSuffix(name, unsureSuffix), Tail: endsAsTail(name)}}
+	r.Salvaged = strings.Contains(name, salvagedInfix+tailSuffix)
 	if r.blocks, err = blockfile.NewReader(from, orphanFormat); err != nil {
 		return nil, err
 	}

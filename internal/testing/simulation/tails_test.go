@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -121,20 +122,31 @@ func (c *cluster) cutPowerUnderAWrite(value string) (last *server) {
 	return last
 }
 
-func TestAPowerCutLeavesOnlyASmallTailAndNoWarning(t *testing.T) {
+func TestAPowerCutLeavesOnlyASmallTailAndStatusNamesItUntilItIsMoved(t *testing.T) {
 	playTails(t, threeNeeded, 3, 0, func(c *cluster) {
 		last := c.cutPowerUnderAWrite("sold")
 		c.expectSetAside(last, history.IsTail, "sold")
 		if keyBlocks, values := c.setAside(last, orphanOrTail); keyBlocks > 0 || len(values) > 1 {
 			c.violate("%s has set aside %d blocks of keys, and %q", last, keyBlocks, values)
 		}
-		if s := c.status(last); !s.Healthy || len(s.Warnings) > 0 {
-			c.violate("the status has %q and %q", s.Problems, s.Warnings)
+		c.expectWarningOfTails(last, true)
+		for _, name := range slices.DeleteFunc(last.Disk().Files(), func(name string) bool { return !history.IsTail(name) }) {
+			last.Disk().Lose(name)
 		}
+		c.expect(c.pass(3 * time.Second))
+		c.expectWarningOfTails(last, false)
 	})
 }
 
-func TestANodeKeepsOnlyTheLastTailsOfAPartition(t *testing.T) {
+func (c *cluster) expectWarningOfTails(on *server, want bool) {
+	s := c.status(on)
+	others := slices.DeleteFunc(slices.Clone(s.Warnings), func(w string) bool { return strings.Contains(w, on.Name()) && strings.Contains(w, "--tails") })
+	if !s.Healthy || len(others) < len(s.Warnings) != want || len(others) > 0 && c.latest.Copies >= 3 {
+		c.violate("the status has %q and %q", s.Problems, s.Warnings)
+	}
+}
+
+func TestANodeKeepsAllTailsOfAPartition(t *testing.T) {
 	playTails(t, threeNeeded, 1, 0, func(c *cluster) {
 		s, values := c.active(), []string(nil)
 		for i := range 10 {
@@ -146,7 +158,7 @@ func TestANodeKeepsOnlyTheLastTailsOfAPartition(t *testing.T) {
 				return
 			}
 		}
-		c.expectSetAside(s, history.IsTail, values[2:]...)
+		c.expectSetAside(s, history.IsTail, values...)
 	})
 }
 
