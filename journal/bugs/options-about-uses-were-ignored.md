@@ -8,8 +8,10 @@
 
 **Fix.** `RESTORE` sets the key's note, with at most 100 days of idleness, since a note has 32 bits. A gateway puts `NOTOUCH` before such a connection's requests, as it does `BRIEF`, and the setting goes with the connection at a handover or a crash. `NUMPAT` counts the patterns that have subscribers.
 
-**Tests.** Those of `gateway/uses_options_test.go`.
+**What a tester of the fix (a model) found.** Nodes' own clients and blocking pops still ignored the option. And a gateway put `NOTOUCH` into a request as it was queued, by the links that were up then, so a node of v0.5.0 that came back answered `ERR syntax error`. It is now added at each sending, if that link's node knows it.
 
-**Cost.** `CLUSTER IDENTITY` has one more field, `notouch`. While a gateway knows a node without it, the option is still ignored. A connection with the option never takes the short way.
+**Tests.** `TestNoTouchFailsNoCommandWhileNodesOfTheLastReleaseRestart`, and those of `gateway/uses_options_test.go`.
+
+**Cost.** `CLUSTER IDENTITY` has one more field, `notouch`. A node without it still ignores the option. A connection with the option never takes the short way.
 
 **What is left.** `INFO` has no figures of tracking, and `OBJECT ENCODING` gives only the nearest name. The manual says so.

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 
@@ -26,6 +27,22 @@ func TestNoTouchKeepsCommandsFromCountingAsUses(t *testing.T) {
 		w.pass(1100 * ms)
 		use()
 		c.says("OBJECT IDLETIME k", ":0")
+	}
+}
+
+func TestNoTouchHoldsForBlockingPopsAndOnANode(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	other := w.dialCache(cacheLimit, eviction.AllKeysLRU)
+	active := slices.IndexFunc(w.config.Nodes, func(addr string) bool {
+		return w.dialFrom(w.clients, addr).says("SELECT 1", "+OK").send("LLEN q").next().String() == ":0"
+	})
+	for _, addr := range []string{plainAddr, w.config.Nodes[active]} {
+		c := w.dialFrom(w.clients, addr).says("SELECT 1", "+OK", "RPUSH q a b c d", ":…", "LLEN q", ":…", "CLIENT NO-TOUCH ON", "+OK")
+		w.pass(3100 * ms)
+		c.says("LLEN q", ":…", "LPOP q", "$…", "BLPOP q 1", "*[…", "MULTI", "+OK", "LPOP q", "+QUEUED", "EXEC", "*[…")
+		other.says("OBJECT IDLETIME q", ":3")
+		c.says("CLIENT NO-TOUCH OFF", "+OK", "LLEN q", ":…")
+		other.says("OBJECT IDLETIME q", ":0")
 	}
 }
 

@@ -165,6 +165,8 @@ func (q *waitQueue) find(w *Waiter) int {
 // Await queues a waiter unless it is queued, and looks at its keys. If it is ItsTurn, it is Called without being woken.
 // RoleChangedAt is when the epoch began, or 0 for a partition's first.
 func (qs *Queues) Await(w *Waiter, tx *store.Tx, now, roleChangedAt host.Instant) (p Prospect) {
+	defer func(was bool) { tx.Untouched = was }(tx.Untouched)
+	tx.Untouched = true // only the pop itself is a use of its key
 	for i, key := range w.Keys {
 		if tx.Held[string(key)] != 0 && (w.Remote || string(w.want(i)) == timeline.WantNew) {
 			tx.Get(key)

@@ -309,23 +309,12 @@ func (c *client) send(r *queue.Request, q *queue.Queue) {
 	if r.Plain {
 		c.expect(r)
 	} else {
-		c.keepUntouched(r, q)
 		c.Await(r)
 	}
 	if q.WantsTwin(r) {
 		q.AddRead(r, last)
 	} else {
 		q.Add(r)
-	}
-}
-
-// keepUntouched passes CLIENT NO-TOUCH on. Only the databases above 0 note how their keys are used.
-func (c *client) keepUntouched(r *queue.Request, q *queue.Queue) {
-	const roomBytes, roomArgs = 64, 4 // also for once.Brief
-	switch nodes := &q.Account.Nodes; {
-	case !c.state.NoTouch || q.Partition < nodes.Settings.Partitions || r.Verb != once.Read && r.Verb != once.Write:
-	case len(r.Buf)+r.SourceBytes()+roomBytes <= once.MaxBytes && r.Args+roomArgs <= once.MaxArgs && nodes.TakeNoTouch():
-		r.Prefix(once.NoTouch)
 	}
 }
 

@@ -74,6 +74,7 @@ func (c *client) hasRoom() bool {
 func (c *client) Await(r *queue.Request) {
 	r.Spec, r.Step = c.starting, c.trailing.step
 	r.MayPop = r.Writes() && (r.MayPop || r.Pop != nil)
+	r.NoTouch = c.state.NoTouch
 	c.keepBrief(r)
 	c.setDue(r)
 	if r.Verb == once.Watch {

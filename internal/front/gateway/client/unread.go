@@ -123,7 +123,7 @@ func (w *Worker) mayBeBrief() bool {
 // keepBrief is given each request that starts.
 func (c *client) keepBrief(r *queue.Request) {
 	if c.brief = r.MayPop && c.worker.isShortFor(r.Spec) && r.Args+2 <= once.MaxArgs; c.brief {
-		r.Prefix(once.Brief)
+		r.MakeBrief()
 		r.EndsBatch = true
 	}
 }

@@ -166,7 +166,7 @@ func (l *Link) identify(reply []byte) error {
 	}
 	a.Enter(id.Cluster)
 	l.Identified, l.knowsBrief = true, bytes.Contains(reply, []byte("\r\nbrief\r\n"))
-	l.knowsNoTouch = bytes.Contains(reply, []byte("\r\nnotouch\r\n"))
+	l.KnowsNoTouch = bytes.Contains(reply, []byte("\r\nnotouch\r\n"))
 	l.Command("CLIENT", "SETINFO", "LIB-VER", once.LevelLabel(format.Latest))
 	l.Confine()
 	l.follow()

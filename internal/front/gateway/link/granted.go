@@ -149,11 +149,6 @@ func (a *Nodes) Limits() *auth.Limits { return a.Config.Users().GrantOf(a.User).
 // Limited reports whether the user has limits.
 func (a *Nodes) Limited() bool { return a.Limits() != nil }
 
-// TakeNoTouch reports whether every node that has answered takes once.NoTouch. One of v0.5.0 does not.
-func (a *Nodes) TakeNoTouch() bool {
-	return !slices.ContainsFunc(a.Links, func(l *Link) bool { return l.Identified && !l.knowsNoTouch })
-}
-
 // HasOldNode reports whether some node is of v0.4.0 or earlier.
 func (a *Nodes) HasOldNode() bool {
 	return slices.ContainsFunc(a.Links, func(l *Link) bool { return l.Identified && !l.knowsBrief })

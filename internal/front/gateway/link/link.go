@@ -66,7 +66,7 @@ type Link struct {
 	// and up that it has also answered the request for its map.
 	Up, greeted, Identified bool
 	confinable              bool        // see confine.go
-	knowsNoTouch            bool        // its node takes once.NoTouch
+	KnowsNoTouch            bool        // its node takes once.NoTouch
 	knowsBrief              bool        // its node takes once.Brief
 	KnowsMoves              bool        // and the moves and limits of LISTEN.TO
 	Grant                   *auth.Grant // the node's, or nil if that is not known (granted.go)
@@ -199,7 +199,7 @@ func (l *Link) fail(why error) {
 	}
 	l.trouble, a.Trouble, l.redialAt, l.redial = why, why, a.Now.Add(l.redial), min(max(2*l.redial, firstRedial), longest)
 	followed := l.Identified
-	l.Identified, l.Intake = false, intake{}
+	l.Identified, l.KnowsNoTouch, l.Intake = false, false, intake{}
 	l.Credit.ForgetReport()
 	l.Socket, l.Out, l.Up, l.greeted, l.version, l.refollowAt, l.QuietSince, l.Pinged = nil, base.Outbox{}, false, false, 0, 0, 0, false
 	a.traffic.LoseLink(l)

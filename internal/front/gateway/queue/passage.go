@@ -106,11 +106,11 @@ func (r *Request) Abridged() []string {
 	return command.AbridgeTransaction(commands[1 : len(commands)-1]) // without its MULTI and EXEC
 }
 
-// Commands returns those of a read or a write that is not done, without any Prefix.
+// Commands returns those of a read or a write that is not done, without any once.Brief.
 func (r *Request) Commands() (commands [][][]byte) {
 	for args, ok := r.Arguments(), true; ok && len(args) > 0; {
 		var words [][]byte
-		if words, args, ok = once.CutCommand(args); ok && string(words[0]) != once.Brief && string(words[0]) != once.NoTouch {
+		if words, args, ok = once.CutCommand(args); ok && string(words[0]) != once.Brief {
 			commands = append(commands, words)
 		}
 	}

@@ -59,6 +59,8 @@ type core struct {
 	MayPop bool
 	// MayPublish says that one of its commands may (client/publisher.go).
 	MayPublish bool
+	// NoTouch says that its client has CLIENT NO-TOUCH on.
+	NoTouch bool
 	// Marked says that invalidations wait behind its reply (client/tracking.go).
 	Marked bool
 	Guess  uint8        // the id of the one on which it has started, or 0 (client/guess.go)
@@ -162,9 +164,9 @@ func (r *Request) AddCommand(args [][]byte) {
 	r.Buf, r.Args = once.AppendCommand(r.Buf, args), r.Args+1+len(args)
 }
 
-// Prefix puts once.Brief or once.NoTouch before its commands.
-func (r *Request) Prefix(word string) {
-	r.Buf, r.Args = append(once.AppendCommand(nil, [][]byte{[]byte(word)}), r.Buf...), r.Args+2
+// MakeBrief puts once.Brief before its commands.
+func (r *Request) MakeBrief() {
+	r.Buf, r.Args = append(once.AppendCommand(nil, [][]byte{[]byte(once.Brief)}), r.Buf...), r.Args+2
 }
 
 // Writes is false for a read that has been numbered.

@@ -27,9 +27,12 @@ func (q *Queue) write(r *Request) {
 	case once.Wait:
 		h.Waited = l.Nodes.Now.Sub(r.Pop.ArrivedAt())
 	}
-	if (r.Verb == once.Write || r.Verb == once.Read) && q.IsLane() {
+	switch {
+	case (r.Verb == once.Write || r.Verb == once.Read) && q.IsLane():
 		l.Out.Buf = appendAcross(l.Out.Buf, &h, r)
-	} else {
+	case r.NoTouch && q.takesNoTouch(r):
+		l.Out.Buf = once.AppendCommand(h.Append(l.Out.Buf, r.Args+2), [][]byte{[]byte(once.NoTouch)})
+	default:
 		l.Out.Buf = h.Append(l.Out.Buf, r.Args)
 	}
 	l.Out.Buf = host.AppendLong(l.Out.Buf, r.Buf)
@@ -37,6 +40,14 @@ func (q *Queue) write(r *Request) {
 		r.Pop.Sent(q, r)
 	}
 	l.Touch()
+}
+
+// takesNoTouch is asked at each sending, since the next active may be of another release. Only the databases above 0 note
+// how their keys are used.
+func (q *Queue) takesNoTouch(r *Request) bool {
+	const roomBytes = 32
+	return q.Link.KnowsNoTouch && q.Partition >= q.Account.Nodes.Settings.Partitions && (r.Verb == once.Read || r.Verb == once.Write) &&
+		r.Args > 0 && r.Args+2 <= once.MaxArgs && len(r.Buf)+roomBytes <= once.MaxBytes
 }
 
 // fillHeader works in place: journal/struct-copies.md.

@@ -41,7 +41,7 @@ func (q *Queue) WantsTwin(r *Request) bool {
 // mayShare reports whether r, if it stood right behind twin, could take its answer.
 func (q *Queue) mayShare(twin, r *Request) bool {
 	return twin != nil && twin.Tag != 0 && !q.hasLeft(twin) && twin.Verb == once.Read && twin.Proto == r.Proto &&
-		bytes.Equal(twin.Buf, r.Buf) && r.Spec != nil && r.Spec.Repeatable() && r.Pop == nil
+		twin.NoTouch == r.NoTouch && bytes.Equal(twin.Buf, r.Buf) && r.Spec != nil && r.Spec.Repeatable() && r.Pop == nil
 }
 
 // share gives a request the tag of the twin before it.
