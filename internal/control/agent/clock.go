@@ -132,7 +132,7 @@ func (a *Agent) readClocks(now host.Instant) readings {
 	r := readings{walls: []time.Duration{time.Duration(a.host.Wall().UnixNano() - int64(now))}}
 	var saved []time.Duration
 	resume := func(id partmap.NodeID, offset time.Duration, last *lastRun, at host.Instant) {
-		r.resuming, r.resumed = append(r.resuming, id), append(r.resumed, resumption{offset, last})
+		r.resuming, r.resumed = append(r.resuming, id), append(r.resumed, resumption{offset, r.walls[len(r.walls)-1], last})
 		if last != nil {
 			saved = append(saved, offsetOf(last.ClockMs+last.UpMs, at))
 		}
@@ -159,12 +159,22 @@ func (a *Agent) readClocks(now host.Instant) readings {
 }
 
 // start returns where the clock starts, if no node has it running.
-func (r *readings) start(wall time.Duration, skewMs int64, step time.Duration) time.Duration {
-	var offsets []time.Duration
+//
+// One node's answer is a day late if its wall clock was a day behind before the stop, and another's if its own is a day
+// ahead since. They would then outvote a third. So the medians of the wall clocks and of their saved distances also
+// count apart, and overrule so much of the answers.
+func (r *readings) start(wall time.Duration, skewMs int64, step time.Duration) (start, overruled time.Duration) {
+	var offsets, distances []time.Duration
 	for _, resumed := range r.resumed {
 		offsets = append(offsets, resumed.believed(wall+millis(skewMs), skewMs, r.loggedMs))
+		distances = append(distances, resumed.offset-resumed.wall)
 	}
-	return max(medianAfter(offsets, r.passed, step), r.passed)
+	slices.Sort(distances)
+	start = max(medianAfter(offsets, r.passed, step), r.passed)
+	if apart := max(wall+distances[len(distances)/2], r.passed); start-apart > step {
+		return apart, start - apart
+	}
+	return start, 0
 }
 
 // agreed reports whether most of the wall clocks are within step of their median.
@@ -243,15 +253,15 @@ func (a *Agent) setClock(now host.Instant) {
 		}
 	case offset != 0 || !m.LaidOut():
 	case len(r.clocks) > 0:
-		a.startClock(median(r.clocks), r.running, now)
+		a.startClock(median(r.clocks), 0, r.running, now)
 	case !a.mayStartClock(&r, enough, now):
 		a.askForTime(enough, now)
 	default:
-		if start := r.start(wall, m.SkewMs, step); start-(wall+skew) > step {
+		if start, overruled := r.start(wall, m.SkewMs, step); start-(wall+skew) > step {
 			a.correctSkew(start - wall)
 			a.askForTime(enough, now) // a controller that has the time will correct nothing
 		} else {
-			a.startClock(start, r.resuming, now)
+			a.startClock(start, overruled, r.resuming, now)
 		}
 	}
 }

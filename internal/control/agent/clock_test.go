@@ -36,7 +36,7 @@ func TestASavedTimeThatIsOutOfDateStartsTheClockNoLater(t *testing.T) {
 		"from under another skew": {&lastRun{ClockMs: savedMs, SkewMs: 5000}, savedMs, 0},
 		"from level 3":            {nil, savedMs, 0},
 	} {
-		if got := (resumption{ahead, test.last}).believed(0, 0, test.loggedMs); got != test.want {
+		if got := (resumption{offset: ahead, last: test.last}).believed(0, 0, test.loggedMs); got != test.want {
 			t.Errorf("%s: the clock starts %v ahead of the wall clocks, want %v", name, got, test.want)
 		}
 	}

@@ -60,6 +60,7 @@ func (a *Agent) resumedAheadMs() int64 {
 // resumption is where one node would start the steady clock.
 type resumption struct {
 	offset time.Duration // by its wall clock, and its last run's distance from that
+	wall   time.Duration // by that alone
 	last   *lastRun      // nil if it has no clock file
 }
 
@@ -88,7 +89,8 @@ func (a *Agent) noteLog(c *partition.Copy) {
 }
 
 // startClock sets the clock to the median of some nodes' times, and works out the earlier actives' clocks from it.
-func (a *Agent) startClock(offset time.Duration, from []partmap.NodeID, now host.Instant) {
+// Most of their machines have counted the stop too long by overruled.
+func (a *Agent) startClock(offset, overruled time.Duration, from []partmap.NodeID, now host.Instant) {
 	a.Clock.add(offset, now)
 	a.forgetPauses(now)
 	t := a.Times
@@ -96,6 +98,9 @@ func (a *Agent) startClock(offset time.Duration, from []partmap.NodeID, now host
 		return
 	}
 	own := a.lastRunsClock(offset, from, now)
+	if own-offset > overruled/2 { // so this one's is among them
+		own -= overruled
+	}
 	for _, w := range t.Stopwatches {
 		a.keepShown(w, 0, host.Instant(millis(t.ClockMs)-own))
 	}
