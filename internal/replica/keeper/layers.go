@@ -54,9 +54,22 @@ func layerPays(l history.Layering, wholeBytes, layerBytes, dataBytes int64, chan
 	return next < (wholeBytes+l.EarlierBytes+layerBytes)/(l.Layers+1) && wholeBytes+next <= dataBytes*3/2
 }
 
+// createLayer returns nil if writes come to wait for the snapshot. A layer frees no old value until it has read all the old files.
 func (k *Keeper) createLayer(old *history.Snapshot, s *partition.Snapshotting, j *scheduler.Job) snapshotWriter {
+	givenUp := false
+	w := history.CreateLayer(k.Host, old, s.Base(), s.Changed().Has, func(bytes int) (goOn bool) {
+		if !s.Hurried() {
+			j.Step(bytes / readsPerWrite)
+		}
+		givenUp = givenUp || s.HoldsWrites()
+		return !givenUp
+	})
+	if givenUp {
+		w.Discard()
+		return nil
+	}
 	s.OnlyChanged()
-	return history.CreateLayer(k.Host, old, s.Base(), s.Changed().Has, func(bytes int) { j.Step(bytes / readsPerWrite) })
+	return w
 }
 
 func (k *Keeper) createWhole(c *partition.Copy, base *history.Base) snapshotWriter {

@@ -126,7 +126,7 @@ func TestALayeredSnapshotReadsAsAWholeOneWould(t *testing.T) {
 			} else {
 				layers++
 				sn.Only(changed)
-				w = history.CreateLayer(h, old, &base, changed.Has, func(int) {})
+				w = history.CreateLayer(h, old, &base, changed.Has, func(int) bool { return true })
 			}
 			write(dice.IntN(20))
 			next := blocksOf(sn)

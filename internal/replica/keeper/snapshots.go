@@ -42,7 +42,9 @@ func (k *Keeper) snapshot(c *partition.Copy, nextBytes int64, j *scheduler.Job) 
 	if old != nil {
 		defer old.Close()
 		w = k.createLayer(old, s, j)
-	} else {
+	}
+	layered := w != nil
+	if !layered {
 		w = k.createWhole(c, s.Base())
 	}
 	defer w.Discard()
@@ -61,20 +63,20 @@ func (k *Keeper) snapshot(c *partition.Copy, nextBytes int64, j *scheduler.Job) 
 	if err := w.Finish(); err != nil {
 		return err
 	}
-	if old != nil {
+	if layered {
 		s.SetFileBytes(groundBytes + w.Size())
 	}
 	if err := s.StartRename(); err != nil {
 		return err
 	}
-	k.Log.Debug("took a snapshot", "partition", c.ID(), "seq", s.Base().Seq, "layer", old != nil, "bytes", w.Size())
+	k.Log.Debug("took a snapshot", "partition", c.ID(), "seq", s.Base().Seq, "layer", layered, "bytes", w.Size())
 	if err := w.Install(); err != nil || s.Base().Damaged || !c.Distrusted() && !c.Rewriting() {
 		return err
 	}
 	return k.disk.Sync() // the copy is about to count as mended
 }
 
-// eachBlock writes a snapshot's keys, at a job's pace.
+// eachBlock writes a snapshot's keys, at a job's pace unless it is hurried.
 func eachBlock(s *partition.Snapshotting, j *scheduler.Job, write func([]byte) error) (err error) {
 	block := make([]byte, 0, history.SnapshotBlockBytes+history.SnapshotBlockBytes/8)
 	for done, unbooked := false, 0; !done; {
@@ -86,7 +88,7 @@ func eachBlock(s *partition.Snapshotting, j *scheduler.Job, write func([]byte) e
 			return err
 		}
 		unbooked += len(block)
-		if !s.Holding() {
+		if !s.Holding() && !s.Hurried() {
 			j.Step(unbooked)
 			unbooked = 0
 		}

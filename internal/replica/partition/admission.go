@@ -33,9 +33,9 @@ func (c *Copy) admitJob(class admit.Class, r *Request) Verdict {
 	return v
 }
 
-// roomToLog holds a job back while the disk or a replica is far behind, or there is a shortage that it should outwait.
+// roomToLog holds a job back while the disk, a replica or a snapshot is far behind, or there is a shortage that it should outwait.
 func (c *Copy) roomToLog(class admit.Class, r *Request) Verdict {
-	if c.outrunsDisks() || c.lead.outruns(r.Now) {
+	if c.outrunsDisks() || c.lead.outruns(r.Now) || c.outrunsSnapshot() {
 		return Verdict{Outcome: Wait, Until: r.Now.Add(2 * time.Millisecond)}
 	}
 	if admit.Decide(class, c.lead.full, r.Shared) == admit.Wait {

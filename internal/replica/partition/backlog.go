@@ -41,10 +41,12 @@ type gaining struct {
 
 func (c *Copy) backlogBytes() int { return backlogRecords * cmp.Or(c.env.LongBytes, log.MaxChunkBytes) }
 
-// backlog reports whether the copy is busy with its keys, and much of its log is waiting for them.
+// backlog reports whether the copy is busy with its keys, and much of its log is waiting for them. One whose snapshot
+// must catch up says so too (pinned.go).
 func (f *Intake) backlog() backlog {
 	c := f.copy
 	switch least := c.backlogBytes(); {
+	case f.state == live && c.snapshotHoldsWrites():
 	case f.state != live || !c.keys.Lent() || c.log.BytesAfter(c.keys.Applied(), least) < least:
 		return noBacklog
 	case f.goal != 0 && c.log.BytesAfter(c.keys.Applied(), f.goal+1) > f.goal:

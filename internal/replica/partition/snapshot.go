@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/platform/host"
@@ -76,6 +77,8 @@ type Snapshotting struct {
 	spoiled     bool
 	renaming    bool
 	revocable   bool // see fresh.go
+
+	hurried, holdsWrites atomic.Bool // see pinned.go; set under the lock
 }
 
 // ReadyForSnapshot reports whether StartSnapshot would not have to wait.
@@ -163,7 +166,10 @@ func (s *Snapshotting) Next(buf []byte) (out []byte, done bool, err error) {
 		s.ticket.unlock(false)
 		return buf, false, ErrSpoiled
 	}
-	out, done = s.keys.Next(buf, history.SnapshotBlockBytes)
+	if out, done = s.keys.Next(buf, history.SnapshotBlockBytes); done {
+		s.keys.Close() // the file's sync may take long
+	}
+	s.copy.weighSnapshot()
 	s.holding = !done && s.ticket.mayKeep()
 	s.ticket.unlock(s.holding)
 	return out, done, nil
@@ -200,6 +206,7 @@ func (s *Snapshotting) Close(installed bool) {
 	}
 	if c.care.snapshotting == s {
 		s.keys.Close()
+		c.weighSnapshot()
 		c.care.snapshotting = nil
 	}
 	if installed {

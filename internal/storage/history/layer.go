@@ -152,7 +152,7 @@ type LayerWriter struct {
 	partition record.PartitionID
 	old       *Snapshot
 	changed   func(key []byte) bool
-	pace      func(bytes int)
+	pace      func(bytes int) (goOn bool)
 	readErr   error
 }
 
@@ -160,8 +160,9 @@ type LayerWriter struct {
 var ErrOldSnapshot = errors.New("the old snapshot cannot be built on")
 
 // CreateLayer starts the successor of a snapshot that has just been opened, and that it uses up. Changed must report each
-// key that differs between the two, and may report others. Pace is told of the bytes that are read. End as with CreateSnapshot.
-func CreateLayer(h host.Host, old *Snapshot, base *Base, changed func(key []byte) bool, pace func(bytes int)) *LayerWriter {
+// key that differs between the two, and may report others. Pace is told of the bytes that are read, and can make the layer fail.
+// End as with CreateSnapshot.
+func CreateLayer(h host.Host, old *Snapshot, base *Base, changed func(key []byte) bool, pace func(bytes int) (goOn bool)) *LayerWriter {
 	label := old.file.Label
 	p := record.PartitionID(label.Place)
 	_, earlier, err := old.Sizes()
@@ -191,9 +192,10 @@ func (w *LayerWriter) eachBlock(f *blockfile.File, name string, visit func([]byt
 		if errors.Is(err, io.EOF) {
 			return
 		}
-		w.readErr = err
-		w.pace(len(block))
-		if err != nil || !visit(block) {
+		if w.readErr = err; !w.pace(len(block)) {
+			w.readErr = errors.New("it was given up")
+		}
+		if w.readErr != nil || !visit(block) {
 			return
 		}
 	}

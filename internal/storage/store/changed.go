@@ -22,11 +22,15 @@ func (c changedSet) has(h keyHash) bool {
 	return *word&mask != 0
 }
 
+func (c changedSet) add(h keyHash) {
+	word, mask := c.bit(h)
+	*word |= mask
+}
+
 // willChange comes before each change to the key at p.
 func (s *Store) willChange(p position, key []byte) {
 	if s.changed != nil {
-		word, mask := s.changed.bit(p.hash)
-		*word |= mask
+		s.changed.add(p.hash)
 	}
 	if s.snapshot != nil {
 		s.snapshot.preserve(p, key)

@@ -146,21 +146,5 @@ func (s *Store) DisplacedBytes(after record.Index) (bytes int64) {
 	return bytes
 }
 
-// PinnedBytes is about what an open snapshot keeps of the values that have been replaced or evicted since it began.
-func (s *Store) PinnedBytes() int64 {
-	if s.snapshot == nil {
-		return 0
-	}
-	return max(s.snapshot.pinnedBytes, 0)
-}
-
-// notePinned counts a value that a snapshot has taken, or with a sign of -1 given up. Only a store that evicts needs to know.
-func (sn *Snapshot) notePinned(v Value, sign int64) {
-	if sn.store.cache != nil {
-		v.mem = &sn.store.memory
-		sn.pinnedBytes += sign * int64(v.memoryBytes())
-	}
-}
-
 // Evicted counts the keys whose eviction the stores of this arena have committed.
 func (a *Arena) Evicted() uint64 { return a.evicted.Load() }

@@ -23,11 +23,15 @@ type Snapshot struct {
 	before *table     // the keys ahead of place that have changed, as they were
 	only   changedSet // the keys to give, or nil for all
 	place  uint64     // the keys before this are out or in the queue
-	// pinnedBytes is about what before holds (evict.go).
-	pinnedBytes int64
+	batch  int        // how many of them the walk takes at once
+
+	// These are about what before holds, what the queue did when it was filled, and all that the store had (pinned.go).
+	pinnedBytes, queuedBytes, bytesAtStart int64
+	early                                  early
 
 	queue []Value // counted references, taken from the end
 	rank  int     // how many items of the queue's last value are out
+	shed  int     // how many of those it no longer has (pinned.go)
 
 	deadlines *Snapshot // of the store of fields' deadlines, if there was one
 }
@@ -38,7 +42,7 @@ func (s *Store) Snapshot() *Snapshot {
 		panic("store: a snapshot is already open")
 	}
 	s.keys.refs++
-	s.snapshot = &Snapshot{store: s, keys: s.keys, before: newTable(&s.memory)}
+	s.snapshot = &Snapshot{store: s, keys: s.keys, before: newTable(&s.memory), batch: batch(s.Len(), s.entryBytes), bytesAtStart: s.Bytes()}
 	if s.deadlines != nil {
 		s.snapshot.deadlines = s.deadlines.Snapshot()
 	}
@@ -47,7 +51,7 @@ func (s *Store) Snapshot() *Snapshot {
 
 // preserve comes before each change to the key at p.
 func (sn *Snapshot) preserve(p position, key []byte) {
-	if sn.keys != sn.store.keys || uint64(p.hash.place()) < sn.place {
+	if sn.keys != sn.store.keys || uint64(p.hash.place()) < sn.place || !sn.wants(p.hash) || sn.gaveEarly(p.hash) {
 		return
 	}
 	saved := sn.before.find(p.hash, key)
@@ -75,21 +79,24 @@ func (sn *Snapshot) Next(buf []byte, maxBytes int) (out []byte, done bool) {
 	start := len(buf)
 	for budget := snapshotBudget; budget > 0 && len(buf)-start < max(maxBytes, 1) && !sn.isDone(); {
 		if len(sn.queue) == 0 {
-			budget -= sn.advance()
+			budget -= sn.refill()
 			continue
 		}
 		last := len(sn.queue) - 1
 		v, from := sn.queue[last], sn.rank
 		if v.isLarge() {
-			buf, sn.rank = appendPiece(buf, v, from, from+budget, min(maxPieceBytes, maxBytes-(len(buf)-start)))
-			if budget -= sn.rank - from; sn.rank < v.Len() {
+			buf, sn.rank = appendPiece(buf, v, sn.shed, from, from+budget, min(maxPieceBytes, maxBytes-(len(buf)-start)))
+			if budget -= sn.rank - from; sn.rank-sn.shed < v.Len() {
+				sn.shedGiven(&sn.queue[last])
 				continue
 			}
 		} else {
 			buf = appendWhole(buf, record.Put, v.entry.key(), v)
 		}
 		sn.store.release(v.entry)
-		sn.queue, sn.rank = sn.queue[:last], 0
+		if sn.queue, sn.rank, sn.shed = sn.queue[:last], 0, 0; last == 0 {
+			sn.queuedBytes = 0
+		}
 		budget--
 	}
 	return buf, sn.isDone() && sn.deadlines == nil
@@ -100,9 +107,14 @@ func (sn *Snapshot) isDone() bool { return sn.place == placeCount && len(sn.queu
 // advance queues the keys of at most one segment of each table, and returns the cost.
 func (sn *Snapshot) advance() (cost int) {
 	from := sn.place
-	sn.place = min(sn.keys.rangeEnd(from, maxSlots), sn.before.rangeEnd(from, maxSlots))
-	sn.keys.eachOf(sn.only, from, sn.place, func(h keyHash, v Value) {
-		if sn.before.count == 0 || !sn.before.find(h, v.entry.key()).value().Exists() {
+	sn.place = min(sn.keys.rangeEnd(from, sn.batch), sn.before.rangeEnd(from, sn.batch))
+	return segmentCost + sn.take(sn.only, from, sn.place)
+}
+
+// take fills the queue with the keys between two places that have changed, or are in a set. It returns how many had changed.
+func (sn *Snapshot) take(set changedSet, from, to uint64) int {
+	sn.keys.eachOf(set, from, to, func(h keyHash, v Value) {
+		if sn.wants(h) && !sn.gaveEarly(h) && (sn.before.count == 0 || !sn.before.find(h, v.entry.key()).value().Exists()) {
 			v.entry.prefetch()
 			v.entry.retain()
 			sn.queue = append(sn.queue, v)
@@ -114,7 +126,7 @@ func (sn *Snapshot) advance() (cost int) {
 		key  []byte
 	}
 	var changed []hashed
-	sn.before.each(from, sn.place, func(h keyHash, v Value) { changed = append(changed, hashed{h, v.entry.key()}) })
+	sn.before.each(from, to, func(h keyHash, v Value) { changed = append(changed, hashed{h, v.entry.key()}) })
 	for _, c := range changed {
 		v := sn.before.swap(sn.before.find(c.hash, c.key), Value{})
 		if sn.notePinned(v, -1); v.Type() == record.None || !sn.wants(c.hash) {
@@ -123,7 +135,11 @@ func (sn *Snapshot) advance() (cost int) {
 			sn.queue = append(sn.queue, v)
 		}
 	}
-	return segmentCost + len(changed)
+	for _, v := range sn.queue {
+		v.mem = &sn.store.memory
+		sn.queuedBytes += int64(v.memoryBytes())
+	}
+	return len(changed)
 }
 
 // scatter shuffles a segment's keys, always in the same way. In the order of their slots they would
@@ -136,10 +152,10 @@ func scatter(keys []Value) {
 }
 
 // appendPiece appends one change with a large collection's items from a rank on,
-// at least one and about maxBytes of them, and returns the rank after the last.
-func appendPiece(b []byte, v Value, from, maxTo, maxBytes int) (out []byte, to int) {
+// at least one and about maxBytes of them, and returns the rank after the last. Ranks include the items that v has shed.
+func appendPiece(b []byte, v Value, shed, from, maxTo, maxBytes int) (out []byte, to int) {
 	to, runBytes := from, 0
-	for it := range v.Range(from, maxTo) {
+	for it := range v.Range(from-shed, maxTo-shed) {
 		if to, runBytes = to+1, runBytes+it.encodedBytes(v.Type()); runBytes >= maxBytes {
 			break
 		}
@@ -153,7 +169,7 @@ func appendPiece(b []byte, v Value, from, maxTo, maxBytes int) (out []byte, to i
 	} else {
 		b = appendChangeHead(b, &c, runBytes)
 	}
-	return v.appendRange(b, from, to), to
+	return v.appendRange(b, from-shed, to-shed), to
 }
 
 // Close ends the snapshot, finished or not. Closing it again does nothing.
