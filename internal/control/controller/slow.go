@@ -5,7 +5,7 @@ package controller
 //   - They are in a set only to make up its least number of copies, and the ones that are there already come first.
 //   - They are filled and admitted only if the set would then keep them. Otherwise it would admit and drop them for ever.
 //   - If the disk is what is slow, they follow until a spare has taken their place, so that they are level if needed.
-//     None does while another is needed.
+//     None does while another is needed, nor once the node has run out of room: no write is refused for a follower's sake.
 
 import (
 	"cmp"
@@ -56,7 +56,7 @@ func (d *draft) needed(id partmap.NodeID, fit, working int) bool {
 // follows reports whether a planned node stays pending, though its active will not admit it. Slow syncs only make a disk
 // take writes in larger batches, whereas a slow processor or network needs the relief.
 func (d *draft) follows(id partmap.NodeID, e *partmap.Entry, fit int) bool {
-	return d.m.HasSlowDisk(id) && fit < d.m.Copies && d.m.DoesWithout(e, id) &&
+	return d.m.HasSlowDisk(id) && !d.state(id).outgrown && fit < d.m.Copies && d.m.DoesWithout(e, id) &&
 		cmp.Or(d.reportOf(e.Active.Node), &Report{}).Defers && !d.reliesOn(id)
 }
 

@@ -35,6 +35,7 @@ type standing struct {
 	backAt           host.Instant   // when it was last taken back
 	seemsSlow        bool           // even if that is put down to an overload
 	hung             bool           // its disk is slow, and has stalled a partition since it became so
+	outgrown         bool           // it has run out of memory or disk since the map said that it is slow
 	stalledAt        host.Instant   // when it was last said to stall one
 	resignedAt       host.Instant   // when the controller last tried to resign for being slow
 	burdenedAt       host.Instant   // when its slowness was last put down to that post
@@ -254,7 +255,9 @@ func (d *draft) judgeStanding(n *partmap.Node, s *nodeState) {
 		d.again = min(d.again, s.keptOut.until)
 	}
 	if s.slowSince = cmp.Or(s.slowSince, d.now); n.Slow == admin.KeepsUp {
-		s.slowSince = 0
+		s.slowSince, s.outgrown = 0, false
+	} else if r := d.reportOf(n.ID); r != nil && r.Full >= admit.Memory {
+		s.outgrown = true
 	}
 	if n.Slow != admin.FullDisk {
 		n.Sheds = false
