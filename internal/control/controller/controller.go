@@ -100,6 +100,7 @@ type Controller struct {
 	unsettled unsettled
 	overload  overload
 	stuck     map[record.PartitionID]stuckFills
+	hung      map[record.PartitionID]stuckFills // likewise, of those that serve
 	fence     fence
 	floors    floors
 	dirty     bool
@@ -117,7 +118,7 @@ type Controller struct {
 func New(cfg Config, now host.Instant) *Controller {
 	return &Controller{
 		Config: cfg, began: now, since: now, nodes: map[partmap.NodeID]*nodeState{}, stuck: map[record.PartitionID]stuckFills{},
-		floors: floors{known: cfg.Floors},
+		hung: map[record.PartitionID]stuckFills{}, floors: floors{known: cfg.Floors},
 	}
 }
 

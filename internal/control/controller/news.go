@@ -10,6 +10,7 @@ type news struct {
 	proposal *partmap.Proposal
 	stalled  partmap.NodeID
 	stuck    []partmap.NodeID // whose fills do not advance
+	hung     []partmap.NodeID // likewise, if it serves without them
 	answers  []answer
 	lacking  []partmap.NodeID                    // nodes whose copies are still searching for older history
 	asking   []partmap.NodeID                    // those, and the ones that have stopped waiting but would ask a node that comes back

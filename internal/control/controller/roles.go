@@ -14,6 +14,7 @@ import (
 func (d *draft) reconcile() {
 	all := d.gatherNews()
 	d.forgetStuckFills()
+	d.findHungFills(all)
 	if d.renewsEpochs() {
 		for p := range record.PartitionID(len(d.m.Entries)) {
 			all[p] = cmp.Or(all[p], &noNews)
@@ -179,7 +180,7 @@ func (d *draft) pending(p record.PartitionID, e, next *partmap.Entry, fit, worki
 	short := d.m.MinCopies - fit
 	letIn := func(id partmap.NodeID) bool { return d.now >= d.state(id).keptOut.until }
 	reliable := func(id partmap.NodeID) bool {
-		return letIn(id) && !d.state(id).seemsSlow && !d.longFlapping(d.state(id)) && !slices.Contains(d.stuck[p].nodes, id)
+		return letIn(id) && !d.state(id).seemsSlow && !d.longFlapping(d.state(id)) && !d.fillIsStuck(p, id)
 	}
 	reachable := func(id partmap.NodeID) bool {
 		n := d.m.Node(id)

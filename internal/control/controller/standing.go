@@ -275,7 +275,7 @@ func (d *draft) standIns(p record.PartitionID, e *partmap.Entry) (lacking int) {
 		s := d.state(id)
 		slow := d.outlastsGrace(s.slowSince) || s.slowSince != 0 && s.overdue
 		longCut := d.outlastsGrace(s.cutSince) || s.unreliable || d.state(e.Active.Node).unreliable
-		if slow || d.longFlapping(s) || longCut && slices.Contains(s.cut, e.Active.Node) {
+		if slow || d.longFlapping(s) || slices.Contains(d.hung[p].nodes, id) || longCut && slices.Contains(s.cut, e.Active.Node) {
 			lacking++
 		}
 	}

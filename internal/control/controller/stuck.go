@@ -25,8 +25,17 @@ type stuckFills struct {
 	dueAt    host.Instant // the next one
 }
 
+func (s *stuckFills) count(now host.Instant) {
+	s.dueAt, s.remedies = now.Add(firstRemedyTime<<s.remedies), s.remedies+1
+}
+
+func (d *draft) fillIsStuck(p record.PartitionID, id partmap.NodeID) bool {
+	return slices.Contains(d.stuck[p].nodes, id) || slices.Contains(d.hung[p].nodes, id)
+}
+
 // remedyFills tries the next remedy if one is due, and returns the fit members whose own fills are not stuck.
 func (d *draft) remedyFills(p record.PartitionID, next *partmap.Entry, fit []partmap.Member, n *news) []partmap.Member {
+	d.remedyHungFills(p, next, fit, n)
 	s, known := d.stuck[p]
 	if !known && len(n.stuck) == 0 {
 		return fit
@@ -37,16 +46,12 @@ func (d *draft) remedyFills(p record.PartitionID, next *partmap.Entry, fit []par
 		}
 	}
 	if len(n.stuck) > 0 && d.now >= s.dueAt {
-		others := slices.DeleteFunc(slices.Clone(fit), func(m partmap.Member) bool {
-			r := d.reportOf(m.Node)
-			return m == next.Active || slices.Contains(n.stuck, m.Node) || r == nil || r.Loading
-		})
-		if s.remedies%2 == 1 && len(others) > 0 {
+		if others := d.otherActives(next, fit, n); s.remedies%2 == 1 && len(others) > 0 {
 			next.Active, next.Cause = d.best(p, others, n), partmap.Failover
 		} else {
 			s.nodes = slices.Clone(n.stuck)
 		}
-		s.dueAt, s.remedies = d.now.Add(firstRemedyTime<<s.remedies), s.remedies+1
+		s.count(d.now)
 	}
 	if len(n.stuck) > 0 {
 		d.again = min(d.again, s.dueAt)
@@ -56,6 +61,14 @@ func (d *draft) remedyFills(p record.PartitionID, next *partmap.Entry, fit []par
 		delete(d.stuck, p)
 	}
 	return fit
+}
+
+// otherActives returns the members that could send the fills instead.
+func (d *draft) otherActives(e *partmap.Entry, fit []partmap.Member, n *news) []partmap.Member {
+	return slices.DeleteFunc(slices.Clone(fit), func(m partmap.Member) bool {
+		r := d.reportOf(m.Node)
+		return m == e.Active || slices.Contains(n.stuck, m.Node) || r == nil || r.Loading
+	})
 }
 
 // forgetStuckFills ends the remedies of the partitions that serve again.

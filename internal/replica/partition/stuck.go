@@ -1,12 +1,13 @@
 package partition
 
-// An active that cannot save without some fills tells the controller when none of them advances (controller/stuck.go).
+// An active that is short of copies without some fills tells the controller when none of them advances (controller/stuck.go).
 //
-// Advances are counted for each pair of nodes, since a fill may wait in line behind others. What a failed fill sends a
-// second time does not count.
+// Advances are counted for each pair of nodes, since a fill may wait in line behind others that are needed as much
+// or more. What a failed fill sends a second time does not count.
 
 import (
 	"slices"
+	"time"
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/platform/host"
@@ -19,8 +20,21 @@ type Supplied struct {
 	Index  record.Index
 }
 
+// fillNeed is what a partition needs its fills for.
+type fillNeed uint8
+
+const (
+	toSave fillNeed = iota
+	toHeal
+	needs
+)
+
+// fillPatience is for how long they may stand still.
+var fillPatience = [needs]time.Duration{toSave: stallTime, toHeal: 5 * time.Second}
+
 // fillWait is a lead's wait for fills. It is zero while there is none.
 type fillWait struct {
+	need     fillNeed
 	advances uint64       // the sum over their nodes
 	since    host.Instant // when that last changed
 }
@@ -36,36 +50,45 @@ func (c *Copy) NoteSupplied(to partmap.NodeID, s Supplied) {
 }
 
 func (f *Follower) noteAdvance() {
-	if f.lead.fillWait.since != 0 {
-		f.outlet.fillAdvances.Add(1)
+	if w := &f.lead.fillWait; w.since != 0 {
+		f.outlet.fillAdvances[w.need].Add(1)
 	}
 }
 
-// awaitedFills returns the copies that are being filled, if no write can be saved meanwhile.
-func (l *lead) awaitedFills(m *partmap.Map) (fills []*Follower) {
-	saves := l.opened() && !slices.ContainsFunc(l.required, func(f *Follower) bool { return f.state == filling || !m.Live(f.Member) })
-	if saves || !l.outwaited || l.proposal != nil {
-		return nil
+// awaitedFills returns the copies that are being filled, if the partition is short without them.
+func (l *lead) awaitedFills(m *partmap.Map) (fills []*Follower, need fillNeed) {
+	if l.opened() && !slices.ContainsFunc(l.required, func(f *Follower) bool { return f.state == filling || !m.Live(f.Member) }) {
+		need = toHeal
+	}
+	if need == toHeal && len(l.entry.Set) >= m.Copies || !l.outwaited || l.proposal != nil {
+		return nil, need
 	}
 	for _, f := range l.followers {
-		if n := m.Node(f.Node); n != nil && !n.Down && (!f.inSet || f.Boot != n.Boot || f.state == filling) {
+		n := m.Node(f.Node)
+		if n == nil || n.Down || need == toHeal && (f.inSet || f.state == live) {
+			continue
+		}
+		if !f.inSet || f.Boot != n.Boot || f.state == filling {
 			fills = append(fills, f)
 		}
 	}
-	return fills
+	return fills, need
 }
 
 func (c *Copy) findStuckFills(t *Tick, d *Duties) {
-	fills, w, advances := c.lead.awaitedFills(t.Map), &c.lead.fillWait, uint64(0)
+	fills, need := c.lead.awaitedFills(t.Map)
+	w, advances := &c.lead.fillWait, uint64(0)
 	for _, f := range fills {
-		advances += f.outlet.fillAdvances.Load()
+		for other := range need + 1 {
+			advances += f.outlet.fillAdvances[other].Load()
+		}
 	}
 	switch {
 	case len(fills) == 0:
 		*w = fillWait{}
-	case w.since == 0 || advances != w.advances:
-		*w = fillWait{advances, t.Now}
-	case t.Now.Sub(w.since) >= stallTime+t.Slack:
+	case w.since == 0 || need != w.need || advances != w.advances:
+		*w = fillWait{need, advances, t.Now}
+	case t.Now.Sub(w.since) >= fillPatience[need]+t.Slack:
 		for _, f := range fills {
 			d.StuckFills = append(d.StuckFills, partmap.Stall{Partition: c.id, Epoch: c.seal, Node: f.Node})
 		}

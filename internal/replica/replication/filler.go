@@ -141,6 +141,7 @@ func (f *filler) take() (work func() error) {
 	s := f.source
 	s.fillers, f.fillers = s.fillers-1, f.fillers-1
 	n := f.nextOf(s)
+	var p record.PartitionID
 	switch {
 	case !f.mayFill(s, n.class) || s.fillers > 0 && f.outranked(n):
 		return nil
@@ -149,11 +150,11 @@ func (f *filler) take() (work func() error) {
 	case n.fill >= 0:
 		j := s.fills[n.fill]
 		s.fills = slices.Delete(s.fills, n.fill, n.fill+1)
-		work = func() error { return f.bringLevel(j) }
+		p, work = j.intake.Copy().ID(), func() error { return f.bringLevel(j) }
 	case n.older >= 0:
 		o := s.older[n.older]
 		s.older = slices.Delete(s.older, n.older, n.older+1)
-		work = func() error { return f.fetchOlder(o) }
+		p, work = o.Partition(), func() error { return f.fetchOlder(o) }
 	default:
 		if s.fillers == 0 {
 			delete(f.sources, s.id)
@@ -161,7 +162,7 @@ func (f *filler) take() (work func() error) {
 		return nil
 	}
 	if n.flows {
-		f.beginInflow(n.class)
+		work = f.beginInflow(n.class, p, work)
 	}
 	s.fillers, f.fillers = s.fillers+1, f.fillers+1
 	return work
@@ -173,7 +174,6 @@ func (f *filler) run() {
 	for work := f.take(); work != nil && !f.stopped.Load(); work = f.take() {
 		err := work()
 		f.turn.end()
-		f.endInflow()
 		if err != nil {
 			f.Log.Debug("fill failed", "from", f.Map().Name(f.source.id), "error", err)
 			f.hangUp()
@@ -233,7 +233,7 @@ func (f *filler) bringLevel(j job) error {
 		return nil
 	}
 	if j.intake.Current() {
-		f.pauseForRetry()
+		f.host.Sleep(retryPause)
 	}
 	return fmt.Errorf("partition %d: %w", q.Partition, err)
 }

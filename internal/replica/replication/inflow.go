@@ -4,8 +4,8 @@ package replication
 // a snapshot open and its history pinned for all that time. So only a few snapshots and stretches of older history flow
 // in at once, and none begins while a more urgent one is flowing.
 //
-// One that has stopped does not count, so a frozen or busy source holds up no other. What a partition needs before it
-// can serve never waits, and nor does a copy that only lacks some records.
+// One that has stopped does not count, and nor does one that has failed before, so a frozen, busy or failing source holds
+// up no other. What a partition needs before it can serve never waits, and nor does a copy that only lacks some records.
 
 import (
 	"slices"
@@ -14,6 +14,7 @@ import (
 
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/scheduler"
+	"example.com/baton/internal/storage/record"
 )
 
 const (
@@ -64,11 +65,25 @@ func (f *filler) awaitTurn() error {
 	return nil
 }
 
-// beginInflow needs Links.mu too.
-func (f *filler) beginInflow(class scheduler.Class) {
+// beginInflow needs Links.mu too. It returns the work, which then ends the inflow.
+func (f *filler) beginInflow(class scheduler.Class, p record.PartitionID, work func() error) func() error {
 	f.inflow.class = class
-	f.noteInflow()
-	f.inflows = append(f.inflows, &f.inflow)
+	if f.noteInflow(); f.failedFrom[p] != f.source.id {
+		f.inflows = append(f.inflows, &f.inflow)
+	}
+	return func() error {
+		began := f.inflow.movedAt.Load()
+		err := work()
+		f.endInflow()
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if err != nil {
+			f.failedFrom[p] = f.source.id
+		} else if f.inflow.movedAt.Load() != began { // or it was only a job of a past epoch
+			delete(f.failedFrom, p)
+		}
+		return err
+	}
 }
 
 func (f *filler) noteInflow() { f.inflow.movedAt.Store(int64(f.host.Now())) }
@@ -78,10 +93,4 @@ func (f *filler) endInflow() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.inflows = slices.DeleteFunc(f.inflows, func(in *inflow) bool { return in == &f.inflow })
-}
-
-// pauseForRetry gives up the turn first, or a source that keeps failing would keep it for ever.
-func (f *filler) pauseForRetry() {
-	f.endInflow()
-	f.host.Sleep(retryPause)
 }

@@ -94,7 +94,7 @@ func (f *filler) draftOlder(o *partition.Fetch, got *older) error {
 		return nil
 	}
 	if !f.Keeper.HasRoomForOlder() {
-		f.pauseForRetry()
+		f.host.Sleep(retryPause)
 		return errors.New("the rest of the disk is kept for checkpoints and snapshots")
 	}
 	if err := f.connect(); err != nil {

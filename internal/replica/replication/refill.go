@@ -36,7 +36,8 @@ func (r *refill) usefulUnder(m *partmap.Map, self partmap.NodeID) bool {
 	if m.Line != r.line {
 		return false
 	}
-	return e.Epoch <= epoch || e.Holds(self) && m.LossEpoch(p) <= epoch && m.Live(source) && slices.Contains(e.Set, source)
+	trusted := m.Live(source) && slices.Contains(e.Set, source) && (e.Active == source || !m.Node(source.Node).Shunned)
+	return e.Epoch <= epoch || e.Holds(self) && m.LossEpoch(p) <= epoch && trusted
 }
 
 // joinRefill leaves a job to its copy's refill, and reports whether it could.

@@ -8,7 +8,6 @@ import (
 
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/testing/known"
 )
 
 var everyCopyNeeded = admin.Init{Nodes: 5, Partitions: 1, Copies: 3, MinCopies: 3}
@@ -75,16 +74,45 @@ func TestAFillThatIsOnlySlowIsLeftAlone(t *testing.T) {
 	})
 }
 
-// journal/bugs/stuck-fill-kept-a-partition-out.md
-func TestKnownIssueAPartitionThatServesWaitsForAFillThatHangs(t *testing.T) {
-	playDisaster(t, admin.Init{Nodes: 5, Partitions: 1, Copies: 3, MinCopies: 2}, func(c *cluster) {
+var oneCopySpare = admin.Init{Nodes: 5, Partitions: 1, Copies: 3, MinCopies: 2}
+
+func (c *cluster) awaitThreeCopies(limit time.Duration) {
+	c.expect(c.await("three copies", limit, func() bool { return len(c.latest.Entries[0].Set) == 3 }))
+}
+
+func TestAPartitionThatServesDoesNotWaitForAFillThatHangs(t *testing.T) {
+	playDisaster(t, oneCopySpare, func(c *cluster) {
 		_, spare := c.loseACopy(time.Minute)
 		defer spare.ail("its folder's syncs hang")()
 		spare.Disk().FolderSyncLatency = 15 * time.Second
-		c.expect(c.pass(10 * time.Second))
-		copies := len(c.latest.Entries[0].Set)
-		known.Issue(t, copies < 3, "after 10 s it has %d copies, beside an idle node", copies)
+		c.awaitThreeCopies(10 * time.Second)
 		spare.Disk().FolderSyncLatency = 0
 		c.expect(c.pass(15 * time.Second))
+	})
+}
+
+func TestAnActiveThatServesButCanFillNoSpareIsReplaced(t *testing.T) {
+	playDisaster(t, oneCopySpare, func(c *cluster) {
+		active, _ := c.loseACopy(time.Minute)
+		defer active.ail("its new connections all but hang")()
+		active.ByteTime = 100 * time.Microsecond
+		c.awaitThreeCopies(25 * time.Second)
+		active.ByteTime = 0
+		active.Process().ResetConnections(1)
+		c.expect(c.pass(20 * time.Second))
+	})
+}
+
+func TestAFillThatIsOnlySlowGetsNoRivalWhileItsPartitionServes(t *testing.T) {
+	playDisaster(t, oneCopySpare, func(c *cluster) {
+		active, _ := c.loseACopy(time.Minute)
+		defer active.ail("its new connections are slow")()
+		began, epoch := c.world.Now(), c.latest.Entries[0].Epoch
+		active.ByteTime = 2 * time.Microsecond
+		c.awaitThreeCopies(2 * time.Minute)
+		active.ByteTime = 0
+		if took, epochs := c.world.Now()-began, c.latest.Entries[0].Epoch-epoch; took < 10*time.Second || epochs != 1 {
+			c.violate("the fill took %v and %d epochs", took, epochs)
+		}
 	})
 }
