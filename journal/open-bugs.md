@@ -48,7 +48,7 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | A gateway's `ACL LOG` lacks a script's key | `…AGatewaysAuditLogLacksTheKey` | [Yes](bugs/acl-log-was-unreadable-or-lacked-a-key.md); it was undone |
 | A gateway of v0.4.0 hands over scripts with no owners | none | No |
 | **Outages and delays** | | |
-| A fill hangs, or a failing source keeps the turn | `…APartitionThatServesWaits`; none for the second | [In part](bugs/a-failing-source-kept-the-turn.md) |
+| A fill hangs for a move, with no spare, or from the only copy | none | [In part](bugs/stuck-fill-kept-a-partition-out.md#while-the-partition-serves) |
 | A node with a slow processor or network is left behind, and then needed | none | [In part](bugs/a-slow-node-was-left-behind-and-then-needed.md): slow disks follow |
 | A node out of descriptors is not replaced | `node_out_of_descriptors_is_never_replaced.py` | No |
 | A copy with no room holds up a drain | none | [No; a choice](bugs/a-short-disk-flapped-roles-and-gave-history-up.md) |
