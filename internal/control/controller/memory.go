@@ -62,7 +62,7 @@ func (d *draft) memory() placement.Memory {
 	}
 	m.SnapshotBytes, m.Yields = make([]int64, n), map[int]bool{}
 	for database, is := range d.m.Databases {
-		if is.Evicts.TakesAllKeys() {
+		if is.Evicts.TakesAllKeys() && d.m.Reign.Serves() { // an eviction is a record, which only a primary writes
 			m.Yields[int(d.m.PartitionOfDatabase(database))] = true
 		}
 	}
