@@ -33,7 +33,7 @@ func New(env *exec.Env, addr string, users func() auth.Users, workers []*loop.Lo
 // Courier starts it if need be.
 func (g *Gateways) Courier() (*forwarder.Courier, error) {
 	return g.courier.get(func() (*forwarder.Courier, error) {
-		return forwarder.StartCourier(peerDialler{g.env.Host, g.env, g.dialAnyWay}, g.addr, partition.Deadline)
+		return forwarder.StartCourier(peerDialler{g.env.Host, g.env, g.env.DialAnyWay}, g.addr, partition.Deadline)
 	})
 }
 

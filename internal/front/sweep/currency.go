@@ -83,7 +83,7 @@ func (sv *Service) askController(controller *partmap.Node, known uint64) (versio
 			return version, true
 		}
 	}
-	conn, err := sv.env.DialPeer(controller)
+	conn, err := sv.env.DialAnyWay(controller)
 	if err != nil {
 		return 0, false
 	}

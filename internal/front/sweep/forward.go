@@ -69,7 +69,7 @@ func (f *forwarder) connect(env *exec.Env, to partmap.NodeID) host.Conn {
 		_ = f.conns[0].Close()
 		f.nodes, f.conns = f.nodes[1:], f.conns[1:]
 	}
-	conn, err := env.DialPeer(node)
+	conn, err := env.DialAnyWay(node)
 	if err != nil {
 		return nil
 	}
