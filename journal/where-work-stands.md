@@ -12,7 +12,6 @@ Delete each line when it is done. [Open bugs](open-bugs.md) has each bug that is
   - After a crash, a gateway asks whichever node answers first, without checking its cluster. The commands behind a long `BLPOP` may then have only 90 ms.
   - 3,000 pipelined `MSET`s took 2.3 s, against v0.5.0's 1.5.
   - After a step of all clocks and a reboot, some partitions' `TIME` twice stayed seconds behind. Over a round trip of 250 ms no heartbeat's time counts, so no clock may start.
-  - A node that runs out of descriptors while it loads exits. A snapshot with a layer takes two, and counts as one.
   - A standby's `LOAD END` may wait eight hours for 4 GB. A standby does not follow `baton copies`.
   - A backup failed with two of four disks full. `baton archive` exits if no node answers at its start. A seal or the way back seemed to create all 15 databases.
 - **Memory:** [A patch](patches/drop-an-old-copy-for-its-refill.patch) keeps a returning node from holding a database twice, but deletes a copy that `baton recover` may want.

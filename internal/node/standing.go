@@ -48,5 +48,5 @@ func (m *member) Commands() uint64 {
 
 // syncHangs reports whether the disk has stopped answering.
 func (m *member) syncHangs() bool {
-	return m.keeper.Journal.SyncDelay(m.host.Now()) > m.agent.Timing.HungSync
+	return m.DiskDelay(m.host.Now()) > m.agent.Timing.HungSync
 }

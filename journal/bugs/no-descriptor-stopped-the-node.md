@@ -6,7 +6,7 @@
 
 **Cause.** Any error but a full disk was taken for a disk that cannot be trusted.
 
-**Fix.** Opening a file to write it waits for a descriptor (`diskguard`), and the keeper tries a read again later. If the wait lasts, the node's journal fills and it is failed over, as with a hung disk.
+**Fix.** Opening a file to write it waits for a descriptor (`diskguard`), and the keeper tries a read again later. If the wait lasts, [the node is replaced](a-node-out-of-descriptors-was-never-replaced.md).
 
 **Test.** `TestANodeWaitsForADescriptor`.
 

@@ -56,7 +56,7 @@ type heartbeats struct {
 func (a *Agent) newBeat(now host.Instant) beat {
 	b := beat{
 		Asked: now, MapIndex: a.view().Index, Controller: a.group.Leader(), Busy: a.busy, Next: max(a.beatAt.Sub(now), 1),
-		Vitals: a.detector.Measured(detect.Vitals{Sync: a.Journal.SyncDelay(now), Commands: a.Node.Commands(), Written: uint64(a.Journal.Written())}, now),
+		Vitals: a.detector.Measured(detect.Vitals{Sync: a.Node.DiskDelay(now), Commands: a.Node.Commands(), Written: uint64(a.Journal.Written())}, now),
 		Full:   a.Node.Full(), WallMs: a.host.Wall().UnixMilli(), ClockMs: a.Clock.NowMs(now),
 	}
 	if b.ClockMs == 0 {

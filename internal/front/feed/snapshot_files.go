@@ -5,10 +5,11 @@ import (
 
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/history"
 )
 
-// snapshotFiles counts the snapshots that consumers have open. Each keeps a descriptor for as long as its consumer takes,
-// and a node that has none left for its own files must stop. So they get those that connections cannot need.
+// snapshotFiles counts the files of the snapshots that consumers have open. Each keeps a descriptor for as long as its
+// consumer takes, and a node that has none left for its own files loses its roles. So they get those that connections cannot need.
 type snapshotFiles struct{ open, most atomic.Int64 }
 
 func (s *snapshotFiles) take() bool {
@@ -20,6 +21,13 @@ func (s *snapshotFiles) take() bool {
 }
 
 func (s *snapshotFiles) giveBack() { s.open.Add(-1) }
+
+// countLayer counts a snapshot's second file, which shows only once it is open, or with -1 gives that back.
+func (s *snapshotFiles) countLayer(snapshot *history.Snapshot, sign int64) {
+	if snapshot.Layered {
+		s.open.Add(sign)
+	}
+}
 
 // retryFiles gives another turn to the feeds that found no descriptor, if they have waited for a while.
 // It returns when to call it again.

@@ -13,7 +13,7 @@
 //
 // A file system that copies on write, such as btrfs or ZFS, needs free space even to overwrite space
 // that was reserved. The journal and the Raft file count on such writes, so these wait for room.
-// Opening a file to write it waits likewise for a descriptor.
+// Opening a file to write or to load it waits likewise for a descriptor (descriptors.go).
 package diskguard
 
 import (
@@ -61,6 +61,10 @@ type Guard struct {
 	late      map[call]*attempt // those that still hang, or ended in EIO
 	hung      int
 	waryUntil host.Instant
+
+	// How many calls wait for a descriptor, and since when some have.
+	wanting      int
+	wantingSince host.Instant
 }
 
 // call identifies a read. Those who try again ask for the same offset.
@@ -169,7 +173,7 @@ func (d disk) Open(name string, mode host.Mode) (host.File, error) {
 	if !mode.Reading() {
 		return d.openWriter(name, mode)
 	} else if !d.guard.armed.Load() {
-		return d.Disk.Open(name, mode)
+		return d.openPatiently(name, mode)
 	}
 	var f host.File
 	ran, err := d.guard.run(call{name, -1}, func() (err error) { f, err = d.Disk.Open(name, mode); return err }, func() {
@@ -240,13 +244,7 @@ type writer struct {
 }
 
 func (d disk) openWriter(name string, mode host.Mode) (host.File, error) {
-	f, err := d.Disk.Open(name, mode)
-	if host.OutOfDescriptors(err) {
-		d.guard.log.Error("too many files are open, so waiting for a descriptor", "file", name, "error", err)
-	}
-	for ; host.OutOfDescriptors(err) && !d.guard.stopped(); f, err = d.Disk.Open(name, mode) {
-		d.guard.Sleep(fullPause)
-	}
+	f, err := d.openPatiently(name, mode)
 	if err != nil {
 		return nil, err
 	}
