@@ -25,8 +25,12 @@ func TestALayeredSnapshotCountsAsTwoDescriptors(t *testing.T) {
 			c.violate("the snapshot has no layer")
 		}
 		begins := func(k *caller) bool {
-			read := func() string { return k.send("CHANGES.READ BYTES 1 BLOCK 500").next().String() }
-			return strings.Contains(read(), "snapshot-begin") || strings.Contains(read(), "snapshot-begin") // the first may hold only a rollback
+			for range 2 { // the first batch may hold only a rollback
+				if strings.Contains(k.send("CHANGES.READ BYTES 1 BLOCK 500").next().String(), "snapshot-begin") {
+					return true
+				}
+			}
+			return false
 		}
 		first, second := c.call(s).send("CHANGES.OPEN 0 SNAPSHOT").expect("*"), c.call(s).send("CHANGES.OPEN 0 SNAPSHOT").expect("*")
 		if !begins(first) || begins(second) {
