@@ -6,10 +6,10 @@
 
 **Cause.** The standby has the request ids as of the mark, and ran an id's next number.
 
-**Fix.** A promoted partition ends the ids from before the promotion, with ordinary records. The resend is answered `UNKNOWN`, as it already was when an earlier write of its id had been lost. Writes that had not been sent go on under a new id.
+**Fix.** A promoted partition closes the ids from before the promotion, with ordinary records. The resend is answered `UNKNOWN`, as it already was when an earlier write of its id had been lost. Writes that had not been sent go on under a new id.
 
 **Not chosen.** `lost` could compare ids and numbers with the successor's log. But the old region may be away for longer than that history lasts, and then nothing could tell.
 
 **Test.** `TestAWriteThatIsResentAfterAPromotionDoesNotRunInBothRegions`, and `TestEachWriteIsKeptOrListedOnceThroughPromotionsAndFailBacks` under faults.
 
-**Cost.** Every write that is in flight at a promotion gets `UNKNOWN`. Some used to succeed.
+**Cost.** A write that is in flight at a promotion, and not before the mark, gets `UNKNOWN`. Some used to succeed.

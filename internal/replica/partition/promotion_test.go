@@ -31,6 +31,26 @@ func TestAWriteThatIsResentAfterAPromotionDoesNotRunInBothRegions(t *testing.T) 
 	want(t, "the turn of an id from since the promotion", west.set[1].incr(own, 1, 1).turn, partition.Runs)
 }
 
+func TestAWriteFromBeforeTheMarkKeepsItsReplyAfterAPromotion(t *testing.T) {
+	east, west := loaded(t)
+	id := east.openID(east.set...)
+	east.set[0].incr(id, 1, 1).want(partition.Runs, ":1\r\n")
+	east.settle(east.nodes...)
+	west.catchUp(east)
+	west.promote()
+	for i := range 2 {
+		west.run(30, west.nodes...)
+		active := west.set[i]
+		active.incr(id, 1, 1).want(partition.Repeated, ":1\r\n")
+		skipped, _ := active.Skip(&partition.Numbered{User: "shop", ID: id, Number: 5}, active.request(new(bell)), new(partition.Gate))
+		want(t, "later numbers are said not to have run", skipped, false)
+		for number := range uint64(5) {
+			active.incr(id, 2+number, 1).want(partition.Gone, "")
+		}
+		west.epoch(partmap.Failover, west.set[1:])
+	}
+}
+
 func TestAPromotedStandbysOwnerBeatsLaterOnesOfTheFormerPrimary(t *testing.T) {
 	east, west := loaded(t)
 	primary := east.set[0]

@@ -27,12 +27,28 @@ const (
 	OutOfTurn             // an earlier number has yet to run, or it is below a floor
 )
 
+// closed is the last reply of an id that runs no more writes, but still repeats its earlier replies, which may hold
+// elements. As a reply it needs no new format, and is true for a release that passes it on.
+const closed = "-UNKNOWN The write was sent before a promotion, and may have run only on the former primary\r\n"
+
+// Closing returns the outcome that closes an id.
+func (rs *IDs) Closing(id record.RequestID) record.Outcome {
+	q := rs.byID.find(id)
+	return record.Outcome{Step: record.Ran, ID: id, Number: q.next(), Floor: q.first, Text: []byte(closed)}
+}
+
+// endsBefore reports whether an id, which may be nil, neither runs a number nor knows what became of it.
+func (q *requester) endsBefore(number uint64) bool {
+	return q == nil || q.expired != 0 || len(q.replies) > 0 && q.replies[len(q.replies)-1].Text == closed && number+1 >= q.next()
+}
+
 // TurnOf looks a numbered write up. The reply is that of one which is Repeated.
 func (rs *IDs) TurnOf(n *Numbered) (Turn, *Reply) {
 	q := rs.byID.find(n.ID)
-	gone := q == nil || q.expired != 0 || q.user.Value() != n.User || n.Floor > q.next()
+	ended := q.endsBefore(n.Number)
+	gone := ended || q.user.Value() != n.User || n.Floor > q.next()
 	switch {
-	case n.Harmless && ((q == nil || q.expired != 0) && !n.Empty || !gone && n.Number < q.next() && (n.Number < q.first || q.replies[n.Number-q.first].Text == "")):
+	case n.Harmless && (ended && !n.Empty || !gone && n.Number < q.next() && (n.Number < q.first || q.replies[n.Number-q.first].Text == "")):
 		return RunsAgain, nil
 	case gone, n.Floor <= n.Number && n.Number < q.first && len(q.replies) > 0 && q.replies[0].Text == "":
 		// The second is a request from while its user could not write. It was forgotten before its client had the answer.
@@ -65,7 +81,7 @@ func (rs *IDs) Next(id record.RequestID) uint64 {
 // RepliesFrom returns the replies from a write's floor on, and whether its id has them all.
 func (rs *IDs) RepliesFrom(n *Numbered) (_ []Reply, kept bool) {
 	q := rs.byID.find(n.ID)
-	if q == nil || q.expired != 0 || q.user.Value() != n.User || n.Floor < q.first || n.Floor > min(q.next(), n.Number) {
+	if q.endsBefore(n.Number) || q.user.Value() != n.User || n.Floor < q.first || n.Floor > min(q.next(), n.Number) {
 		return nil, false
 	}
 	return q.replies[n.Floor-q.first:], true
