@@ -35,6 +35,7 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | An `expire` follows later deletes on a full disk | `…ADeleteThatHasRoom` | Yes |
 | `PUBLISH` counts too few | `script_counts_no_far_subscriber.py`, `…AFrozenGatewaysSubscriber`, `…ATransactionKeepsItsOwnCount` | In part |
 | A read passes a subscription | `…AReadPasses` (two); none for a handover or `SCRIPT FLUSH` | [In part](bugs/a-handover-split-one-server-in-two.md) |
+| An undeclared key or a flush is invalidated after the reply | `…AScriptsUndeclaredKey` | [In part](bugs/some-writes-pass-their-invalidations.md) |
 | A gateway that goes back keeps a cache stale | none | No |
 | Level 4 tears bare commands, and leaves large writes in doubt | none | Fixed at level 5 |
 | A new name's tokens are higher on the old primary | `new_name_has_higher_tokens_on_the_old_primary.py` | [In part](bugs/an-old-primary-gave-higher-tokens.md) |

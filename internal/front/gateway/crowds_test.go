@@ -166,6 +166,28 @@ func TestLongScriptsAreCompiledOneAtATime(t *testing.T) {
 	}
 }
 
+func TestTheWorkersOfASmallGatewayTakeTurnsToCompileLongScripts(t *testing.T) {
+	w := newWorld(t, gateway.Config{Workers: 4, BufferBytes: 64 << 20})
+	p := w.NewMachine("second").Boot()
+	threads := &slowThreads{Host: p}
+	must(gateway.Start(threads, w.config, must(p.Listen("second:6379")), nil))
+	var clients []*conn
+	for range 8 {
+		clients = append(clients, w.dialFrom(w.clients, "second:6379").says("GET k", "_"))
+	}
+	w.pass(time.Second)
+	threads.most = 0
+	for i, c := range clients {
+		c.send(fmt.Sprint("SCRIPT LOAD return~", i, strings.Repeat("~", 200<<10)))
+	}
+	for _, c := range clients {
+		c.expect("$…")
+	}
+	if threads.most != 1 {
+		t.Errorf("%d were compiled at once", threads.most)
+	}
+}
+
 func TestAnIdleConnectionKeepsNoLargeRequest(t *testing.T) {
 	const clients, size = 16, 4 << 20
 	w := newSerialWorld(t, gateway.Config{})

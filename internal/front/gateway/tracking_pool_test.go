@@ -8,6 +8,7 @@ import (
 
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/testing/known"
 )
 
 // The reader's PING is sent after the write's reply has come, and so stands for a look into its cache.
@@ -96,4 +97,37 @@ func TestASubscriberGetsItsMessagesBehindAReplyThatWaits(t *testing.T) {
 		publisher.says("PUBLISH k "+text, ":1")
 	}
 	c.expect("_").expect(slices.Repeat([]string{`>[$"message"…`}, messages)...)
+}
+
+func TestOtherConnectionsAreToldBeforeTheLastWriteOfOneThatQuitsIsAnswered(t *testing.T) {
+	w := newWorld(t, gateway.Config{Workers: 2})
+	reader := w.dial().tracks("")
+	for _, m := range w.machines {
+		w.Slow(m, w.front, 0, 3*ms)
+	}
+	for range 40 {
+		w.pass(20 * ms)
+		reader.send("GET k").nextReply()
+		w.dial().send("SET k 1", "QUIT").expect("+OK", "+OK")
+		reader.send("PING").expect(invalidate("k"), "+PONG")
+	}
+}
+
+func TestKnownIssueAScriptsUndeclaredKeyIsInvalidatedAfterItsReply(t *testing.T) {
+	w := newWorld(t, gateway.Config{Workers: 2})
+	reader, writer, late := w.dial().tracks(""), w.dial(), 0
+	for _, m := range w.machines {
+		w.Slow(m, w.front, 0, 3*ms)
+	}
+	for range 40 {
+		w.pass(20 * ms)
+		reader.send("GET {k}undeclared").nextReply()
+		writer.says("EVAL return~redis.call('incr','{k}undeclared') 1 k", ":…")
+		if reader.send("PING").next().Kind != '>' {
+			late++
+		} else {
+			reader.expect("+PONG")
+		}
+	}
+	known.Issue(t, late > 0, "%d of 40 invalidations came after the script's reply", late)
 }

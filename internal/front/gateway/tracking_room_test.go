@@ -113,3 +113,26 @@ func TestInvalidationsThatAreNotReadCountAgainstTheBuffers(t *testing.T) {
 		t.Errorf("%d MiB of invalidations were kept, and %d clients were closed", named*keyBytes>>20, w.Stats().Shed)
 	}
 }
+
+func TestAWriteOfManyKeysClosesNoneOfManyReadersOfAPrefix(t *testing.T) {
+	const keys = 4000
+	w := newWorld(t, gateway.Config{BufferBytes: 4 << 20})
+	w.ShortIO = 0
+	write := "MSET"
+	for i := range keys {
+		write += fmt.Sprintf(" {seat}%d 1", i)
+	}
+	var caches []*cache
+	for _, count := range []int{1, 100} {
+		for len(caches) < count {
+			caches = append(caches, &cache{conn: w.dial().tracks("BCAST PREFIX {seat}")})
+		}
+		w.dial().says(write, "+OK")
+		for _, c := range caches {
+			c.keys, c.nulls = map[string]bool{"{seat}0": true, fmt.Sprint("{seat}", keys-1): true}, 0
+			if c.count() != 0 || (c.nulls == 0) != (count == 1) {
+				t.Fatalf("of %d readers, one keeps %d keys after %d nulls", count, len(c.keys), c.nulls)
+			}
+		}
+	}
+}

@@ -6,6 +6,8 @@ import (
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/gateway/queue"
 	"example.com/baton/internal/front/script"
+	"example.com/baton/internal/platform/allowance"
+	"example.com/baton/internal/platform/loop"
 )
 
 // A gateway keeps the scripts that its clients load or run, in the same kind of cache as a node's.
@@ -38,7 +40,7 @@ func (c *client) compiles(st *step) (waits bool) {
 		return true
 	}
 	w.compiler.busy, source = true, append([]byte(nil), source...)
-	w.Host.Go(func() {
+	w.compiler.start(w, len(source), func() {
 		_, err := scripts.Load(source)
 		w.Do(func() {
 			c.compiled, c.compileErr = true, err
@@ -48,14 +50,38 @@ func (c *client) compiles(st *step) (waits bool) {
 	return true
 }
 
-// compiler has a worker compile one long script at a time, since each takes a hundred times its size in memory.
+// compileFactor is how many times its size in memory a script takes to compile.
+const compileFactor = 128
+
+// compiler has a worker compile one long script at a time, and take turns with the others for the memory.
 type compiler struct {
 	busy bool
 	line []*client
+
+	task        *loop.Task
+	claim       allowance.Claim
+	sourceBytes int
+	next        func() // that waits for the claim, or nil
+}
+
+// start runs a compilation on another thread, once there is room.
+func (k *compiler) start(w *Worker, sourceBytes int, compile func()) {
+	if k.task == nil {
+		k.task = w.NewTask(func() {
+			if k.next != nil && k.claim.Ask(compileFactor*k.sourceBytes) {
+				w.Host.Go(k.next)
+				k.next = nil
+			}
+		})
+		k.claim = w.Hall.uploads.Claim(allowance.Replies, k.task)
+	}
+	k.sourceBytes, k.next = sourceBytes, compile
+	k.task.Post()
 }
 
 // finish lets a client go on. If its next script is long too, it joins the end of the line.
 func (k *compiler) finish(done *client) {
+	k.claim.Release()
 	done.busy = false
 	done.run()
 	for k.busy = false; !k.busy && len(k.line) > 0; {

@@ -49,10 +49,10 @@ func (c *client) tellReaders(r *queue.Request) {
 // isTelling reports, right after a write, that some output waits for that. The task runs again when it may go.
 func (c *client) isTelling() bool { return c.tellings != nil && c.out.Unsent() > 0 }
 
-// sendable returns how much of the output need not wait for that. A connection that is ending waits for nothing.
+// sendable returns how much of the output need not wait for that.
 func (c *client) sendable(now host.Instant) int {
 	first := slices.IndexFunc(c.tellings, func(t *telling) bool { return !t.Told() && now < t.until })
-	if first < 0 || c.gone || c.Closing() {
+	if first < 0 || c.gone {
 		c.tellings = nil
 		return c.out.Unsent()
 	}

@@ -11,7 +11,7 @@ import (
 
 // Past so many bytes, a null takes the place of the invalidations that wait for one connection. Those of reads may have more,
 // since a table that ends may owe them all at once. Each counts noteBytes besides its key.
-const maxReadNoteBytes, maxBroadcastNoteBytes, noteBytes = 8 << 20, 256 << 10, 40
+const leastNoteBytes, maxReadNoteBytes, maxBroadcastNoteBytes, noteBytes = 2 << 10, 8 << 20, 256 << 10, 40
 
 // aheadTime is how long an invalidation waits for its turn before it is sent ahead as well. The client may already have the
 // key, and a pop in an outage has no reply for as long as that lasts.
@@ -48,11 +48,21 @@ func (r *Reader) lastBatch() *batch {
 func (r *Reader) note(key string, unless write) {
 	switch b, n := r.lastBatch(), (note{key, unless}); {
 	case b.null || len(b.keys) > 0 && b.keys[len(b.keys)-1] == n:
-	case r.bytes > maxReadNoteBytes || r.bytes > maxBroadcastNoteBytes && (r.broadcast || r.table == nil):
+	case r.bytes > leastNoteBytes && r.bytes > r.mostNoteBytes():
 		r.noteNull() // but the reader stays in its entries, which the caller may be going through
 	default:
 		b.keys, r.bytes = append(b.keys, n), r.bytes+noteBytes+len(key)
 	}
+}
+
+func (r *Reader) mostNoteBytes() int {
+	switch {
+	case r.table == nil:
+		return maxBroadcastNoteBytes
+	case r.broadcast:
+		return r.table.room.broadcastBytes()
+	}
+	return maxReadNoteBytes
 }
 
 func (r *Reader) noteNull() {

@@ -15,9 +15,10 @@ const (
 
 // Room bounds the tables of all of a gateway's users and workers. Any thread may use it.
 type Room struct {
-	memory pool
-	read   atomic.Int32 // the entries that have readers
-	filter *filter      // of those; made with the first table
+	memory      pool
+	read        atomic.Int32 // the entries that have readers
+	prefixReads atomic.Int64 // the readers of each prefix, added up
+	filter      *filter      // of those; made with the first table
 
 	mu    rank.Mutex[rank.Leaf]
 	users map[string]*pool
@@ -130,5 +131,13 @@ func (e *entry) count(sign int) {
 func (e *entry) countRead(sign int) {
 	if !e.isPrefix() {
 		e.table.memory.count(sign * readBytes)
+	} else {
+		e.table.room.prefixReads.Add(int64(sign))
 	}
+}
+
+// broadcastBytes is how many invalidations may wait for a reader of prefixes. One write can make them for all such readers
+// at once, and each then takes as much again as output.
+func (r *Room) broadcastBytes() int {
+	return int(min(r.memory.limit()/2/max(r.prefixReads.Load(), 1), maxBroadcastNoteBytes))
 }
