@@ -39,6 +39,10 @@ func (c *client) publish(st *step) {
 		c.out.Error(why)
 		return
 	}
+	if c.waitedOutAnOutage(c.account.QueueFor(pubsub.Home(m.Sharded, m.Channel))) {
+		c.refuse(errtext.Unavailable)
+		return
+	}
 	r := c.worker.pool.NewRequest(once.Write)
 	count := once.AppendNumber(r.Buf, 3)
 	r.Buf, r.Args = pubsub.Mail(count).With(&m), 4
@@ -149,7 +153,12 @@ func (c *client) postMail() {
 		case c.gone: // nothing starts for a client that has gone
 		case c.inDoubt.Bar(pubsub.Letter):
 			c.endSending(r, new([]byte("-"+pubsub.ErrTextBehindDoubt+"\r\n")))
+		case c.DueOf(r) <= c.worker.Now:
+			c.countFailure()
+			c.failedAt = c.worker.Now
+			c.endSending(r, new([]byte("-"+errtext.Unavailable+"\r\n")))
 		default:
+			r.Due = max(r.Due, c.worker.Now.Add(c.Timeout()/10)) // as for a write that starts late
 			c.account.Publish(r, mail, c.endOf(r))
 		}
 	}
@@ -169,7 +178,12 @@ func (c *client) endOf(r *queue.Request) func(outcome []byte) {
 
 // abandonSending answers a request whose messages are still on their way.
 func (c *client) abandonSending(r *queue.Request) {
+	c.failedAt = c.worker.Now
 	if p := r.Sending.Post; p.Refusable() {
+		q := p.Queue()
+		if first := c.noteTimeout(q); first {
+			defer q.PostponePops()
+		}
 		if refused := p.Refuse(errtext.Unavailable); refused {
 			return
 		}

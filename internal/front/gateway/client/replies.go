@@ -332,12 +332,11 @@ func (c *client) abandon(dueBy host.Instant) {
 
 func (c *client) Withdraw(r *queue.Request) {
 	q, text := r.Queue, errtext.Gone
-	if !c.gone && !q.Late {
-		defer q.PostponePops()
-	}
 	if !c.gone {
-		q.Late, text, c.timedOutAt = true, errtext.Unavailable, c.worker.Now
-		q.NoteFailure()
+		text = errtext.Unavailable
+	}
+	if first := c.noteTimeout(q); first {
+		defer q.PostponePops()
 	}
 	if q.Account.Nodes.ShutOut() {
 		text = link.ErrShutOut
@@ -346,6 +345,16 @@ func (c *client) Withdraw(r *queue.Request) {
 		text = errtext.Unknown
 	}
 	c.Fail(r, text)
+}
+
+// noteTimeout is given the queue of a request that is given up on. It reports whether that begins an outage there.
+func (c *client) noteTimeout(q *queue.Queue) (first bool) {
+	if c.gone {
+		return false
+	}
+	first, q.Late, c.timedOutAt = !q.Late, true, c.worker.Now
+	q.NoteFailure()
+	return first
 }
 
 // unanswered returns the last request that is not done, or nil.

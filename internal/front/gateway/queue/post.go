@@ -153,6 +153,9 @@ func (r *Request) stamped() bool { return r.post != nil && r.post.verb == once.S
 // Refusable reports whether these are the letters of a PUBLISH. It accepts nil.
 func (p *Post) Refusable() bool { return p != nil && p.verb == once.Write }
 
+// Queue is that of such a one's letter.
+func (p *Post) Queue() *Queue { return p.letter.Queue }
+
 // due is when such a one times out.
 func (p *Post) due() host.Instant {
 	if r := p.Publish; r != nil {
