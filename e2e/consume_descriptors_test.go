@@ -39,8 +39,9 @@ func TestAGatewaysConsumersCountAgainstItsDescriptors(t *testing.T) {
 			switch answer := dialRaw(t, g.Addr, nil).ask("PING"); answer {
 			case "+PONG":
 				served++
-			case "no answer":
-				t.Fatal("a client was neither served nor refused")
+			case "-ERR max number of clients reached":
+			default:
+				t.Fatalf("a client was neither served nor refused: %s", answer)
 			}
 		}
 		return served
@@ -49,10 +50,12 @@ func TestAGatewaysConsumersCountAgainstItsDescriptors(t *testing.T) {
 	if served >= 8 || !strings.Contains(succeeds(g.Log())(t), "leaves CHANGES.CONSUME only") {
 		t.Errorf("%d more clients were served, or the log does not say why the others were not", served)
 	}
-	c.Node(0).Kill()
-	noError(t, c.Node(0).Restart(ctx))
-	for i := range 100 {
-		noError(t, writer.Set(ctx, fmt.Sprint("k", i), 1, 0).Err())
+	for _, n := range c.Nodes() { // so that every link is dialled again
+		noError(t, n.Restart(ctx))
+		noError(t, c.WaitHealthy(ctx))
+		for i := range 100 {
+			noError(t, writer.Set(ctx, fmt.Sprint("k", i), 1, 0).Err())
+		}
 	}
 
 	for _, app := range consumers {

@@ -9,12 +9,12 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | **Lost or repeated writes** | | |
 | A pop that gets `UNKNOWN` loses its element | `pop_in_doubt_loses_its_element.py` | [Yes](bugs/a-pop-in-doubt-loses-its-element.md); it lost more in silence |
 | So does a crash with no supervisor | `…AnElementIsLostWithItsGateway` | In part: the supervisor |
-| So does a crash under a CBC cipher, or three quick ones | `supervised/crash_loses_an_element_under_cbc.py`; none for three | [In part](bugs/a-crash-closed-connections-with-tls.md) |
+| So does a crash under a CBC cipher, or three quick ones | `supervised/crash_loses_*.py`, `supervised/three_quick_*.py` | [In part](bugs/a-crash-closed-connections-with-tls.md) |
 | Celery drops a job, and exits, in a long outage | `celery_drops_a_job_in_an_outage.py`, `celery_exits_in_an_outage.py` | [In part](bugs/celery-dropped-a-job-in-an-outage.md) |
 | A pop is answered after the timeout | `…APopOnItsWay`, `…ASlowPop` | [Argued](bugs/a-pop-in-doubt-loses-its-element.md) |
 | A pipeline's work outlasts its client | `…APipelineOfTransactions` | [In part](deadlines.md) |
 | A stop cuts a pipeline that has a gap, or trickles | `…ADrainCutsAPipeline` (two) | [Yes](bugs/open-a-stop-cuts-a-pipeline-with-a-gap.md) |
-| A connection that has written is closed for memory | none | [In part](bugs/oversized-request-repeated-earlier-writes.md) |
+| A connection that has written is closed for memory | `…AConnectionThatHasWritten` | [In part](bugs/oversized-request-repeated-earlier-writes.md) |
 | A promotion loses writes, and the old primary serves on | `both_regions_sell_a_seat.py` | No; a switchover is not built |
 | A full disk or a limit on age trims those writes before they are listed | none | [In part](bugs/a-budget-trimmed-a-promotions-lost-writes.md); the rest is a choice |
 | One partition's outage stops a standby's mark | `one_partition_stops_a_standbys_mark.py` | [Argued](bugs/a-slow-node-aged-the-mark.md) |
@@ -27,25 +27,25 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | Keys expire early after a pause that stopped a clock | none | [In part](bugs/a-power-cut-after-a-pause-ended-holds-early.md) |
 | A jump of Redis's clock, or a policy that is changed back, goes unnoticed | none | [In part](bugs/moving-checked-one-shards-clock.md) |
 | Unread changes are trimmed | `budget_trims_*.py`, in `consumers` and `archive` | No; a choice |
-| Writes are saved on two copies while one is replaced | none | No; a choice |
+| Writes are saved on two copies while one is replaced | `write_is_saved_on_two_copies.py` | No; a choice |
 | **Wrong answers** | | |
 | Times differ across partitions and loans | `…TimeGoesBack`, `…ASlowLinkHides`, `…ALentKeysNewID`, `…ALargeBusyKeysIdle` | In part |
 | Wrong clocks shift lives | `…OfTwoClocks`, `…ADateThatWasGiven`; none for corrections or the regions' drift | [In part](clocks.md) |
 | Stale reads with `read-leases` | `…WithReadLeases` | [Off by default](roll-calls.md) |
 | An `expire` follows later deletes on a full disk | `…ADeleteThatHasRoom` | Yes |
 | `PUBLISH` counts too few | `script_counts_no_far_subscriber.py`, `…AFrozenGatewaysSubscriber`, `…ATransactionKeepsItsOwnCount` | In part |
-| A read passes a subscription | `…AReadPasses` (two); none for a handover or `SCRIPT FLUSH` | [In part](bugs/a-handover-split-one-server-in-two.md) |
+| A read passes a subscription | `…AReadPasses` (two), `supervised/script_flush_*.py` | [In part](bugs/a-handover-split-one-server-in-two.md) |
 | An undeclared key or a flush is invalidated after the reply | `…AScriptsUndeclaredKey` | [In part](bugs/some-writes-pass-their-invalidations.md) |
 | A gateway that goes back keeps a cache stale | none | No |
-| Level 4 tears bare commands, and leaves large writes in doubt | none | Fixed at level 5 |
+| Level 4 tears bare commands, and leaves large writes in doubt | `…AtLevel4` | Fixed at level 5 |
 | A new name's tokens are higher on the old primary | `new_name_has_higher_tokens_on_the_old_primary.py` | [In part](bugs/an-old-primary-gave-higher-tokens.md) |
-| A moment without an archive is uneven, or wrongly refused | none | [Yes](bugs/open-moment-without-an-archive-follows-clocks.md), and [in part](bugs/a-promotion-spoiled-later-databases.md) |
+| A moment without an archive is uneven, or wrongly refused | `archive/busy_moment_*.py` | [Yes](bugs/open-moment-without-an-archive-follows-clocks.md), and [in part](bugs/a-promotion-spoiled-later-databases.md) |
 | **Access** | | |
 | A word's hash is guessed freely; guesses block other passwords | `hashed_word_is_guessed_freely.py`, `guesses_block_right_password.py` | [Yes](bugs/long-phrases-were-guessed-freely.md) |
 | A password travels in the clear | `access/password_travels_in_the_clear.py` | [Argued](bugs/tls-was-off-by-default.md) |
-| A limited user takes resources, or passes for a gateway | `access/limited_users_share_a_cluster.py`; none for the second | [In part](bugs/limit-any-user-passes-for-a-gateway.md) |
+| A limited user takes resources, or passes for a gateway | `access/limited_users_share_a_cluster.py`, `…AnyUserHoldsUp` | [In part](bugs/limit-any-user-passes-for-a-gateway.md) |
 | A deleted value outlasts `history-age` | `access/deleted_value_*.py`, `…ADeletedValueStays` (two) | [In part](bugs/limit-deleted-values-out-of-reach.md) |
-| The audit trail misnames two operations | none | [In part](bugs/a-databases-flush-left-no-trail.md) |
+| The audit trail misnames two operations | `access/flush_is_logged_*.py` | [In part](bugs/a-databases-flush-left-no-trail.md) |
 | A gateway's `ACL LOG` lacks a script's key | `…AGatewaysAuditLogLacksTheKey` | [Yes](bugs/acl-log-was-unreadable-or-lacked-a-key.md); it was undone |
 | A gateway of v0.4.0 hands over scripts with no owners | none | No |
 | **Outages and delays** | | |
@@ -59,7 +59,7 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | Starved large clusters are slow, and change controller | `…AStreamWaitsOverFive`, `…StarvedNodesKeepChanging` | [Yes](fleet.md) |
 | There, a dead controller's partitions wait | `scale/a_successor_is_deposed_*.py` | A trial patch still needed 30 s |
 | A half-starved node is never found slow | `…ANodeWhoseWorkersAlone` | Yes |
-| Direct clients wait for a frozen node | none | No |
+| Direct clients wait for a frozen node | `frozen_node_holds_a_direct_client.py` | No |
 | **Needless errors** | | |
 | A node that slows, stalls or starves leaves writes in doubt | `scale/a_node_that_slows_*.py`, `…ANodeThatSuddenlyGetsSlow`, `…ARollingRestart` | [Yes](many-links.md); a trial patch held for the first |
 | So do slow syncs, or a late start | `slow_syncs_leave_plain_writes_in_doubt.py`, `late_write_meets_a_young_script.py`, `…AWriteThatIsOnlySlow`, `…ATransactionWhoseSaves` | [Yes](bugs/late-write-met-a-young-script.md) |
@@ -67,20 +67,20 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | Messages wait behind slow work | `a_message_keeps_writes_behind_a_burst.py`, `…MailWaitsBehind` | In part |
 | Transactions that borrow one key are refused | `…TransactionsThatBorrowOneLargeKey` | [In part](shared-loans.md) |
 | Large bare commands are refused together | `large_bare_commands_are_refused_together.py` | [In part](bugs/a-large-bare-command-never-ran.md) |
-| A bundle's slow members fail together | none | [In part](bugs/a-bundle-outlasted-the-timeout.md) |
+| A bundle's slow members fail together | `slow_commands_in_a_bundle_fail_together.py` | [In part](bugs/a-bundle-outlasted-the-timeout.md) |
 | Batches pass for a flood, and dead links for a crowd | none | In part, for [the first](bugs/a-batch-was-taken-for-a-flood.md) and [the second](bugs/closed-links-made-a-crowd.md) |
-| Unread replies cost refusals or doubt | none | No; [a fix's price](bugs/shed-client-sent-its-writes-again.md) |
-| A transaction that has waited meets an outage | none | [Yes](rivals-and-faults.md) |
+| Unread replies cost refusals or doubt | `…AWriteWhoseLongReply` | No; [a fix's price](bugs/shed-client-sent-its-writes-again.md) |
+| A transaction that has waited meets an outage | `…ATransactionThatWaitsForItsTurn` | [Yes](rivals-and-faults.md) |
 | An evicted id leaves a write in doubt | `…AWriteWhoseIDWasEvicted` | No |
 | `FLUSHALL` leaves other writes in doubt | `flushall_leaves_others_in_doubt.py` | No |
 | A bare write in doubt holds up healthy partitions | `…ABareWriteInDoubt` | [In part](many-links.md#a-bare-write-in-doubt) |
 | Stuck partitions hold back large writes | `stuck_partition_holds_back_large_writes.py` | No |
 | **Stalls and closed connections** | | |
 | Clients that do not read stop large pops | `…ClientsThatDoNotRead` | In part |
-| A handover closes TLS, and a crash subscribers | `supervised/handover_closes_tls.py`; none for the second | No |
+| A handover closes TLS, and a crash subscribers | `supervised/handover_closes_tls.py`, `supervised/crash_closes_*.py` | No |
 | A first `SUBSCRIBE` is closed in an outage | `first_subscribe_goes_unanswered.py` | Yes |
 | A gateway that is short of descriptors stalls | none | [In part](bugs/consumers-used-up-a-gateways-descriptors.md) |
-| An early `SIGHUP` kills a gateway | none | No |
+| An early `SIGHUP` kills a gateway | `supervised/early_hangup_*.py` | [In part](bugs/hangup-killed-a-starting-gateway.md); Go unblocks the signal before any code can take it |
 | **Memory and disks** | | |
 | A returning node holds a database twice | `memory/returning_node_*.py` | [Yes](bugs/a-returning-node-holds-a-database-twice.md); it is a patch |
 | A cache does not shrink to fit its new copy | `memory/cache_does_not_shrink_*.py` | [In part](bugs/caches-harmed-the-data-beside-them.md) |
