@@ -43,7 +43,7 @@ The first two are mended: [the request is skipped](shed-client-sent-its-writes-a
 
 ## A third reading
 
-By a model that had written none of these changes.
+By a model that had written none of these changes. The excuses that it found too wide [have been narrowed](the-checker-excused-too-much.md).
 
 | Eased | Verdict | Now |
 |---|---|---|

@@ -21,6 +21,7 @@ type notes struct {
 
 	Relayed      bool    // by a gateway
 	Turn         backlog // of its connection to the gateway, before it
+	Needs        []int   // its partitions, if it is relayed
 	Role         role
 	Crosses      bool // it is atomic across groups, or a part of such a call
 	Forwardable  bool // by a node, whatever its connection sent later

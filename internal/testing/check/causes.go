@@ -14,6 +14,11 @@ import (
 // errIDLost starts the error that blames a restore or a recovery.
 const errIDLost = "UNKNOWN The cluster has been restored or recovered"
 
+func lostItsID(c *call) bool {
+	reply, _ := c.Reply.(Error)
+	return strings.HasPrefix(reply.Text, errIDLost)
+}
+
 // idleIDTime is how long a gateway keeps an id that it does not use, and so how late it may find that one was lost.
 const idleIDTime = int64(5 * time.Minute)
 
@@ -56,13 +61,14 @@ func (k *checker) testify(c *call, partition int) {
 	}
 }
 
-// testifyOfMessage goes by its channel and its receipts.
-func (k *checker) testifyOfMessage(c *call) {
+// partitionsOfMessage goes by its channel and its receipts.
+func (k *checker) partitionsOfMessage(c *call) (all []int) {
 	for _, arg := range slices.Concat(c.Commands...) {
 		if c.Kind == KindPublish && (arg == c.Note || strings.HasPrefix(arg, "receipts{")) {
-			k.testify(c, PartitionOf(Tag(arg), k.count))
+			all = append(all, PartitionOf(Tag(arg), k.count))
 		}
 	}
+	return all
 }
 
 func (k *checker) checkCauses() {
@@ -80,18 +86,16 @@ func (k *checker) checkCauses() {
 
 func (k *checker) lacksCause(q *inquest) string {
 	switch text := q.Reply.(Error).Text; {
-	case !k.afterLoss(q.call), k.outlastedItsReply(q.call):
+	case k.outlastedItsReply(q.call):
 		return ""
-	case strings.HasPrefix(text, errIDLost) && k.lossEnded != 0 && q.sent-k.lossEnded < idleIDTime:
+	case lostItsID(q.call) && slices.ContainsFunc(q.needs, func(p int) bool { return k.lossesOf(p).within(span{q.sent - idleIDTime, q.got}) != nil }):
 		return ""
-	case strings.HasPrefix(text, errIDLost):
-		return "there was no restore or recovery"
+	case lostItsID(q.call):
+		return "its partitions had no restore or recovery"
 	case text == errForgotten:
 		return "its reply was not that old"
-	case q.timeout <= int64(k.SlowestWrite) || k.stalledFor(q.call) > q.timeout/4:
+	case k.needsNoOutage(q.call):
 		return ""
-	case !slices.ContainsFunc(k.faults.spans, func(f *call) bool { return f.sent <= q.got && q.sent+q.timeout-limit <= f.got }):
-		return "there was no fault"
 	case !slices.ContainsFunc(q.needs, func(p int) bool { return k.mayHaveBeenOut(q, p) }):
 		return "each of its partitions took other writes meanwhile"
 	}
@@ -102,7 +106,14 @@ func (k *checker) lacksCause(q *inquest) string {
 // takes a later fault, or one that parts only a gateway from it. For one that is tied, any fault can do that.
 func (k *checker) mayHaveBeenOut(q *inquest, partition int) bool {
 	served := q.served[partition]
-	return served == nil || q.tied[partition] && k.heldMessages(q) || slices.ContainsFunc(k.faults.spans, func(f *call) bool {
+	if served == nil || q.tied[partition] && k.heldMessages(q, partition) {
+		return true
+	}
+	struck := route{q.Node, partition}
+	if q.tied[partition] {
+		struck.partition = ofCluster
+	}
+	return slices.ContainsFunc(k.faultsOn(struck), func(f *call) bool {
 		parts := (q.tied[partition] || len(f.Nodes) == 0 || slices.Contains(f.Nodes, q.Node)) && served.sent-relinkTime <= f.got
 		return f.sent <= q.got && (served.sent <= f.sent || parts)
 	})
@@ -112,6 +123,8 @@ func (k *checker) mayHaveBeenOut(q *inquest, partition int) bool {
 const holdTime = int64(800 * time.Millisecond)
 
 // heldMessages reports that the wait for a recovery, and then that hold, took as much of a call's time as an outage must.
-func (k *checker) heldMessages(q *inquest) bool {
-	return slices.ContainsFunc(k.gateways.returns, func(r *call) bool { return r.sent <= q.got && q.got-q.timeout/4 <= r.got+holdTime })
+func (k *checker) heldMessages(q *inquest, partition int) bool {
+	return slices.ContainsFunc(k.gateways.returns, func(r *call) bool {
+		return slices.Contains(r.Partitions, partition) && r.sent <= q.got && q.got-q.timeout/4 <= r.got+holdTime
+	})
 }

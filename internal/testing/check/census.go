@@ -116,10 +116,19 @@ func renews(later []version, e entry, field string) bool {
 	return false
 }
 
+// countUnjudged is given the keys of a group that a loss may have changed, and when each was first named.
+func (k *checker) countUnjudged(named map[string]int64) {
+	for key, born := range named {
+		for _, t := range k.sweeps.tallies {
+			t.most += count(born <= t.got && DatabaseOf(Tag(key)) == 0)
+		}
+	}
+}
+
 // checkTallies needs every key of database 0 to be in a group.
 func (k *checker) checkTallies() {
 	for _, t := range k.sweeps.tallies {
-		if n, ok := t.Reply.(int64); !ok || n < t.least || n > t.most && k.lossEnded == 0 {
+		if n, ok := t.Reply.(int64); !ok || n < t.least || n > t.most {
 			k.violate(RuleScan, "a count should be from %d to %d", t.least, t.most).by(t.call)
 		}
 	}

@@ -39,6 +39,8 @@ type Options struct {
 	HistoryAge time.Duration
 	// SlowestWrite is how long the machines can keep a write waiting with no fault. A timeout within that needs no outage.
 	SlowestWrite time.Duration
+	// Aftermath is how long a partition may take to serve once its faults are over. The default is P5's limit.
+	Aftermath time.Duration
 	// Hint yields a partition's transactions after a sequence, which help to find an order where no consumer saw them
 	// (hints.go). It is not trusted, and may be nil.
 	Hint func(partition int, after int64) iter.Seq[[]Change]
@@ -70,12 +72,14 @@ type checker struct {
 	margins    map[string]int64 // by source
 	timedKeys  map[string]bool  // the hashes whose fields may have deadlines; nil if none
 	faults     faults
+	layout     layout
+	losses     []*call
 	gateways   gateways
 	sweeps     sweepFacts
 	crossings  crossings
 	senders    map[connID]*sender
 	opened     map[connID]map[int]bool // the partitions for which each connection has asked
-	lossEnded  int64                   // when the last restore or forced recovery was over, or zero
+	cutShort   bool                    // it has only the record up to a disaster
 	history    string
 	count      int
 	partitions map[int]bool
@@ -91,6 +95,7 @@ type checker struct {
 // partition gathers what the record says of one partition.
 type partition struct {
 	id         int
+	losses     spans
 	calls      []*call
 	groups     map[string][]*call
 	views      []view
@@ -135,9 +140,11 @@ func Spooled(events iter.Seq2[Event, error], scratch *os.File, options Options) 
 func newChecker(options Options, store shelves) *checker {
 	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
 	options.ExpirySlack = cmp.Or(options.ExpirySlack, DefaultExpirySlack)
+	options.Aftermath = cmp.Or(options.Aftermath, time.Duration(limit))
 	return &checker{
 		Options: options, shelves: store, recalls: map[int][]*Event{}, margins: map[string]int64{},
 		senders: map[connID]*sender{}, opened: map[connID]map[int]bool{}, partitions: map[int]bool{}, marked: map[string]markWriter{},
+		layout:   layout{placements: map[int][]*call{}, outages: map[route]spans{}, ties: map[int][]tie{}},
 		gateways: newGateways(), crossings: newCrossings(),
 		sweeps: sweepFacts{named: map[string]int64{}, counted: map[string]*call{}},
 	}
@@ -152,6 +159,8 @@ func (k *checker) judge(s *survey) Report {
 		k.sort(c)
 	}
 	k.checkCauses()
+	k.checkFailures()
+	k.checkLines()
 	k.checkTrims()
 	k.checkSweeps()
 	k.checkMessages()
@@ -162,16 +171,20 @@ func (k *checker) judge(s *survey) Report {
 		k.checkPartition(id)
 	}
 	k.checkUnserved()
-	k.checkDroughts()
 	k.checkCrossings()
 	k.fillInEvidence()
+	for _, loss := range k.losses {
+		if !k.cutShort {
+			k.checkBefore(loss, s)
+		}
+	}
 	return k.report
 }
 
 func (k *checker) checkPartition(id int) {
-	p := &partition{id: id, groups: map[string][]*call{}, named: map[string][]*call{}}
+	p := &partition{id: id, losses: k.lossesOf(id), groups: map[string][]*call{}, named: map[string][]*call{}}
 	streams := connections{}
-	for c := range k.shelves.all(shelf{ofPartition, id}) {
+	for c := range k.shelves.all(shelf{topic: ofPartition, partition: id}) {
 		if isStreamCall(c) {
 			k.followCall(streams, p, c)
 			continue
@@ -262,9 +275,6 @@ func (p *partition) file(c *call) {
 		}
 	}
 }
-
-// afterLoss reports whether a call came after every restore and forced recovery.
-func (k *checker) afterLoss(c *call) bool { return k.lossEnded == 0 || c.sent > k.lossEnded }
 
 func (k *checker) violate(rule Rule, format string, args ...any) *Violation {
 	v := &Violation{Rule: rule, What: fmt.Sprintf(format, args...)}

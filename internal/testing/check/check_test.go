@@ -49,7 +49,7 @@ func (sc scenario) record(t *testing.T, seed uint64) (events []check.Event) {
 			switch {
 			case sc.lose && i == 3:
 				if f.locked(func() { f.failOver(p, []int{5, 40}[seed%2]) }); sc.report {
-					record.Loss("forced recovery")
+					record.Loss("forced recovery", record.Now())
 				}
 			case i == 1:
 				var thawed func()

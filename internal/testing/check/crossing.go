@@ -193,19 +193,21 @@ func (k *checker) noteCrossings(p *partition) {
 			if x.shown = part.Mark; change.Seq > 0 {
 				x.surely, shown = append(x.surely, p.id), append(shown, shownPart{change.Seq, part.Serial})
 			}
-		case surelyMarks(part) && p.seenWholeAfter(part.sent):
+		case surelyMarks(part) && !k.cutShort && p.seenWholeAfter(part.sent):
 			x.missing = part.Mark
 		}
 	}
 	k.noteSightings(p, shown)
 	for _, tag := range slices.Sorted(maps.Keys(p.groups)) {
-		if !slices.ContainsFunc(p.groups[tag], func(c *call) bool { return !k.afterLoss(c) }) {
-			named := firstNamed(p.groups[tag])
-			keys := slices.Sorted(maps.Keys(named))
-			versions := k.crossings.order.addGroup(p, tag, keys)
-			for _, key := range keys {
-				k.checkSwept(p, key, versions[key], named[key])
-			}
+		named := firstNamed(p.groups[tag])
+		if slices.ContainsFunc(p.groups[tag], func(c *call) bool { return !k.afterLoss(c) }) {
+			k.countUnjudged(named)
+			continue
+		}
+		keys := slices.Sorted(maps.Keys(named))
+		versions := k.crossings.order.addGroup(p, tag, keys)
+		for _, key := range keys {
+			k.checkSwept(p, key, versions[key], named[key])
 		}
 	}
 }

@@ -9,8 +9,8 @@ import (
 // seen keys and fields go in the order of their deadlines, and a later sweep logs them together, in an order of its own.
 
 // mayHaveGoneUnlogged reports whether reads may have shown an expiry before it was logged.
-func (k *checker) mayHaveGoneUnlogged(expiry step) bool {
-	return k.diskWasFull(expiry.quietSince, expiry.first.got)
+func (k *checker) mayHaveGoneUnlogged(p *partition, expiry step) bool {
+	return k.diskWasFull([]int{p.id}, expiry.quietSince, expiry.first.got)
 }
 
 // lastWritten returns a time at which the last write among a group's steps was not yet in the log.
@@ -25,15 +25,15 @@ func lastWritten(steps []step) int64 {
 
 // mayShowUnlogged reports whether a read that fits from a sequence on may have come earlier: it may fit there by an expiry
 // that it could not log. If it saw only part of a change, that change has the next sequence.
-func (k *checker) mayShowUnlogged(read *call, guide []step, seq int64) bool {
-	return k.diskWasFull(read.sent, read.got) &&
+func (k *checker) mayShowUnlogged(p *partition, read *call, guide []step, seq int64) bool {
+	return k.diskWasFull([]int{p.id}, read.sent, read.got) &&
 		slices.ContainsFunc(guide, func(s step) bool { return s.expired != "" && (s.seq == seq || s.seq == seq+1) })
 }
 
 // fieldSteps returns the steps of one change that expires fields of a hash: one for each deadline, if reads can have come
 // between those.
-func (k *checker) fieldSteps(whole step, hash entry) (steps []step) {
-	if !k.mayHaveGoneUnlogged(whole) {
+func (k *checker) fieldSteps(p *partition, whole step, hash entry) (steps []step) {
+	if !k.mayHaveGoneUnlogged(p, whole) {
 		return []step{whole}
 	}
 	for _, field := range whole.fields {
@@ -49,11 +49,11 @@ func (k *checker) fieldSteps(whole step, hash entry) (steps []step) {
 }
 
 // byDeadlines returns a guide in which each run of such expiries is sorted, or nil if they all are.
-func (k *checker) byDeadlines(guide []step) []step {
+func (k *checker) byDeadlines(p *partition, guide []step) []step {
 	earlier := func(a, b step) int { return cmp.Compare(a.dueMs, b.dueMs) }
 	sorted, moved := slices.Clone(guide), false
 	for rest := sorted; len(rest) > 0; {
-		n := slices.IndexFunc(rest, func(s step) bool { return s.expired == "" || !k.mayHaveGoneUnlogged(s) }) // the last is a gap
+		n := slices.IndexFunc(rest, func(s step) bool { return s.expired == "" || !k.mayHaveGoneUnlogged(p, s) }) // the last is a gap
 		run := rest[:n]
 		rest = rest[n+1:]
 		if slices.IsSortedFunc(run, earlier) {

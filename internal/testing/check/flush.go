@@ -13,12 +13,7 @@ func flushes(c *call) bool { return c.Relayed && c.args()[0] == "FLUSHALL" }
 
 func (k *checker) noteFlush(c *call) {
 	k.sweeps.flushes = append(k.sweeps.flushes, c)
-	var all []int
-	for p := range k.count + Databases - 1 {
-		k.testify(c, p)
-		all = append(all, p)
-	}
-	k.noteDoubts(c, all)
+	k.noteDoubts(c, c.Needs)
 }
 
 // addFlushes puts their parts among a group's calls.

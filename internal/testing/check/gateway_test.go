@@ -33,14 +33,14 @@ func TestGatewayRules(t *testing.T) {
 	ofGateway := func(draining bool) check.Event {
 		return with(fault(1000, 7100), func(e *check.Event) { e.Nodes, e.Draining = []string{"g:1"}, draining })
 	}
-	outage := fault(1050, 1500)
+	outage, throughout := fault(1050, 1500), fault(50, 1500)
 	nodeDown, bystander := with(fault(50, 5000), func(e *check.Event) { e.Nodes = []string{"a:1"} }), callAt("y", 500, "INCR {n}m", int64(1))
 	idLost := relayed("x", 100, 1000, "INCR n", check.Error{Text: "UNKNOWN The cluster has been restored or recovered"})
 	messageAt := func(ms int64) check.Event {
 		return with(relayed("x", ms, 1000, "PUBLISH n <1>", unknown), func(e *check.Event) { e.Kind, e.Note = check.KindPublish, "n" })
 	}
 	returnAt := func(ms int64) check.Event {
-		return check.Event{Kind: check.KindReturn, Source: "x", Sent: ms * 1e6, Got: ms * 1e6}
+		return check.Event{Kind: check.KindReturn, Source: "x", Partitions: []int{0}, Sent: ms * 1e6, Got: ms * 1e6}
 	}
 	bystanderAt7 := callAt("y", 7400, "INCR {n}m", int64(1))
 	fullDisk := with(nodeDown, func(e *check.Event) { e.Note = check.FullDisk })
@@ -79,12 +79,12 @@ func TestGatewayRules(t *testing.T) {
 		"a write counts once":  {[]check.Event{incr, relayed("y", 200, 10, "GET n", "1")}, ""},
 		"a write counts twice": {[]check.Event{incr, relayed("y", 200, 10, "GET n", "2")}, check.RuleOnce},
 
-		"a write in doubt lands late": {[]check.Event{outage, doubt, relayed("y", 2000, 10, "GET n", nil), relayed("y", 3000, 10, "GET n", "1")}, ""},
+		"a write in doubt lands late": {[]check.Event{throughout, doubt, relayed("y", 2000, 10, "GET n", nil), relayed("y", 3000, 10, "GET n", "1")}, ""},
 		"it lands after its connection's read": {
-			[]check.Event{outage, doubt, relayed("x", 2000, 10, "GET n", nil), relayed("y", 3000, 10, "GET n", "1")}, check.RuleDoubt,
+			[]check.Event{throughout, doubt, relayed("x", 2000, 10, "GET n", nil), relayed("y", 3000, 10, "GET n", "1")}, check.RuleDoubt,
 		},
-		"it lands after its write to another slot": {streamed(outage, set("x", "b", 1000, unknown), set("x", "a", 1000, "OK")), check.RuleDoubt},
-		"an unavailable write lands":               {[]check.Event{relayed("x", 100, 1000, "INCR n", unavailable), relayed("y", 2000, 10, "GET n", "1")}, check.RuleRefused},
+		"it lands after its write to another slot": {streamed(throughout, set("x", "b", 1000, unknown), set("x", "a", 1000, "OK")), check.RuleDoubt},
+		"an unavailable write lands":               {[]check.Event{throughout, relayed("x", 100, 1000, "INCR n", unavailable), relayed("y", 2000, 10, "GET n", "1")}, check.RuleRefused},
 
 		"a read sees an earlier write to another slot": {streamed(set("y", "a", 10, "OK"), relayed("x", 100, 10, "GET a", "<a>"), set("x", "b", 10, "OK")), ""},
 		"it sees what followed its connection's next write": {
@@ -102,7 +102,7 @@ func TestGatewayRules(t *testing.T) {
 		"it does so while links are cut": {[]check.Event{fault(50, 5000), doubt, bystander}, ""},
 		"a message is stuck in a fault":  {[]check.Event{nodeDown, messageAt(3000), callAt("y", 3400, "INCR n", int64(1))}, ""},
 		"it is stuck long after one":     {[]check.Event{nodeDown, messageAt(7000), callAt("y", 7400, "INCR n", int64(1))}, check.RuleCause},
-		"an id is lost in a recovery":    {[]check.Event{{Kind: check.KindLoss, Source: "x", Sent: 2e9, Got: 2e9}, idLost}, ""},
+		"an id is lost in a recovery":    {[]check.Event{{Kind: check.KindLoss, Source: "x", Sent: 6e7, Got: 2e9}, idLost}, ""},
 		"that shows only afterwards":     {[]check.Event{{Kind: check.KindLoss, Source: "x", Sent: 6e7, Got: 6e7}, idLost}, ""},
 		"it shows too long afterwards":   {[]check.Event{{Kind: check.KindLoss, Source: "x", Sent: 6e7, Got: 6e7}, with(idLost, func(e *check.Event) { e.Sent, e.Got = 400e9, 401e9 })}, check.RuleCause},
 		"it is lost without one":         {[]check.Event{nodeDown, idLost}, check.RuleCause},
@@ -120,15 +120,15 @@ func TestGatewayRules(t *testing.T) {
 		"the disk has long had room":            {[]check.Event{fullDisk, relayed("x", 6500, 500, "FLUSHALL", inPart)}, check.RuleAnswered},
 		"it is unavailable early":               {[]check.Event{fullDisk, relayed("x", 100, 500, "FLUSHALL", unavailable)}, check.RuleAnswered},
 		"another write is given up early there": {[]check.Event{fullDisk, relayed("x", 100, 500, "INCR n", inPart)}, check.RuleAnswered},
-		"a sweep of one partition is late":      {[]check.Event{relayed("x", 100, 1200, "DBSIZE", unavailable)}, check.RulePrompt},
+		"a sweep of one partition is late":      {[]check.Event{throughout, relayed("x", 100, 1200, "DBSIZE", unavailable)}, check.RulePrompt},
 
-		"a timeout in a calm":              {[]check.Event{calm, outage, doubt}, check.RuleAnswered},
-		"an error before the timeout":      {[]check.Event{relayed("x", 100, 500, "GET n", unavailable)}, check.RuleAnswered},
+		"a timeout in a calm":              {[]check.Event{calm, throughout, doubt}, check.RuleAnswered},
+		"an error before the timeout":      {[]check.Event{throughout, relayed("x", 100, 500, "GET n", unavailable)}, check.RuleAnswered},
 		"an answer long after it":          {[]check.Event{relayed("x", 100, 1200, "GET n", nil)}, check.RulePrompt},
 		"it is a tenth late, with no map":  {[]check.Event{relayed("x", 100, 1100, "GET n", nil)}, ""},
 		"it is as late, with one":          {[]check.Event{relayed("y", 50, 10, "GET n", nil), relayed("x", 100, 1100, "GET n", nil)}, check.RulePrompt},
-		"it is, behind a doubt":            {[]check.Event{outage, doubt, served, lateRead}, ""},
-		"that doubt has been settled":      {[]check.Event{outage, doubt, relayed("x", 2000, 10, "GET n", nil), lateRead}, check.RulePrompt},
+		"it is, behind a doubt":            {[]check.Event{throughout, doubt, served, lateRead}, ""},
+		"that doubt has been settled":      {[]check.Event{throughout, doubt, relayed("x", 2000, 10, "GET n", nil), lateRead}, check.RulePrompt},
 		"it is late by a stall":            {[]check.Event{stall, relayed("x", 100, 1200, "GET n", nil)}, ""},
 		"it is later than that":            {[]check.Event{stall, relayed("x", 100, 1300, "GET n", nil)}, check.RulePrompt},
 		"an error that clients retry":      {[]check.Event{relayed("x", 100, 10, "GET n", check.Error{Text: "TRYAGAIN later"})}, check.RuleReply},
@@ -143,8 +143,8 @@ func TestGatewayRules(t *testing.T) {
 		"something does so only later":             {[]check.Event{nodeDown, atOnce, relayed("y", 2000, 1000, "GET n", out)}, check.RuleAnswered},
 		"its partition has just served it":         {[]check.Event{nodeDown, timedOut, relayed("x", 1500, 10, "GET n", nil), atOnce}, check.RuleAnswered},
 		"it is for another reason":                 {[]check.Event{nodeDown, timedOut, relayed("x", 2100, 1, "GET n", unavailable)}, check.RuleAnswered},
-		"the timeout was before a calm": {[]check.Event{
-			timedOut, {Kind: check.KindCalm, Source: "x", Sent: 2010e6, Got: 2050e6}, atOnce,
+		"the timeout was in an earlier outage": {[]check.Event{
+			fault(900, 2000), timedOut, fault(8000, 11000), relayed("x", 10000, 1, "GET n", out),
 		}, check.RuleAnswered},
 
 		"a pop outlasts an outage": {[]check.Event{outage, push, latePop}, ""},

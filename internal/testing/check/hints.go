@@ -73,7 +73,7 @@ func (k *checker) hintedScouts(p *partition, tag string, m groupModel, judge *se
 		}
 	}
 	var scouts []*scout
-	for _, guide := range [][]step{guide, k.byDeadlines(guide)} {
+	for _, guide := range [][]step{guide, k.byDeadlines(p, guide)} {
 		if m.guide = guide; guide != nil {
 			moves := newMoves(guide, m.search(calls))
 			moves.entrances = entrances

@@ -22,16 +22,16 @@ func (k *checker) mayBeLate(pop *call, start, until, allowed int64) bool {
 // That write must be older than the pop's earliest start: it waits for earlier pops, but not for other calls.
 func (k *checker) mayHaveGoneOut(pop *call, start, until, by int64) bool {
 	turn := until - blocksFor(pop)
-	if !slices.ContainsFunc(k.faults.spans, func(f *call) bool { return f.sent <= by && turn-limit <= f.got }) {
+	if k.outagesFor(pop, pop.Needs).within(span{turn, by}) == nil {
 		return false
 	}
 	return !slices.ContainsFunc(k.calls, func(c *call) bool {
 		if c.Node != pop.Node || Code(c.Reply) != "UNAVAILABLE" || c.sent+tripTime >= start || turn >= c.got || !k.besidePop(c, pop) {
 			return false
 		}
-		return !k.awaitedARead(c, pop) && !slices.ContainsFunc(k.faults.spans, func(f *call) bool {
-			return c.sent <= f.sent && f.sent <= by || c.sent <= f.got && (f.got <= by || f.Note == SlowDisk && f.sent <= by)
-		})
+		changes := func(f *call) bool { return c.sent <= f.sent && f.sent <= by || c.sent <= f.got && f.got <= by }
+		slows := func(f *call) bool { return f.Note == SlowDisk && f.span().meets(span{c.sent, by}) }
+		return !k.awaitedARead(c, pop) && !slices.ContainsFunc(k.faults.spans, changes) && !slices.ContainsFunc(k.faultsOn(route{pop.Node, pop.Needs[0]}), slows)
 	})
 }
 
@@ -100,7 +100,7 @@ func (k *checker) surelyEmpty(pop *call, to int64) bool {
 			added = max(added, c.got)
 		}
 	}
-	return k.lossEnded == 0 && seenEmpty > added
+	return seenEmpty > added && k.lossesOf(pop.Needs[0]).within(span{seenEmpty, to}) == nil
 }
 
 // mayWrite goes by each command, since a call across slots has no one shape.

@@ -52,16 +52,16 @@ func (k *checker) mergeLineage(p *partition) (l lineage) {
 			l.branches = slices.Concat(v.Log[:older], l.branches)
 		}
 		i, _ := l.find(v.Log[0].Branch)
-		if k.afterLoss(v.call) && !slices.Equal(v.Log, l.branches[i:min(i+len(v.Log), len(l.branches))]) {
+		if p.afterLoss(v.call) && !slices.Equal(v.Log, l.branches[i:min(i+len(v.Log), len(l.branches))]) {
 			k.violate(RuleBranch, "partition %d: its failover logs fork", p.id).by(v.call, views[0].call)
 		}
 	}
 	for i := 1; i < len(l.branches); i++ {
-		if a, b := l.branches[i-1], l.branches[i]; a.Branch >= b.Branch || a.Seq > b.Seq && k.lossEnded == 0 {
+		if a, b := l.branches[i-1], l.branches[i]; a.Branch >= b.Branch || a.Seq > b.Seq && !p.mayHaveCut(a.Branch) {
 			k.violate(RuleBranch, "partition %d: branch %v follows %v", p.id, b, a).by(views[0].call)
 		}
 	}
-	for i := len(l.branches) - 1; i > 0 && k.lossEnded != 0; i-- { // a loss also ends the branches before the one that it cuts
+	for i := len(l.branches) - 1; i > 0 && len(p.losses) > 0; i-- { // a loss also ends the branches before the one that it cuts
 		l.branches[i-1].Seq = min(l.branches[i-1].Seq, l.branches[i].Seq)
 	}
 	k.report.Branches += len(l.branches)

@@ -119,7 +119,7 @@ func (k *checker) heardBy(s *call) (heard []*publication, places map[*publicatio
 		switch {
 		case p == nil || !ofExpiries && (channel != p.channel || !covers(s, channel)):
 			k.violate(RuleMessageSaved, "%q was heard on %q, where nobody published it", payload, channel).by(s)
-		case again && (!ofExpiries || k.lossEnded == 0):
+		case again && (!ofExpiries || !k.metLoss(span{s.sent, s.Ended})):
 			k.violate(RuleMessageOnce, "%s was heard twice", p.Mark).by(p.call, s)
 		case p.Fate == refused || p.writes && m.receipts != nil && !m.receipts[p.Mark] && k.afterLoss(p.call):
 			k.violate(RuleMessageSaved, "%s was heard, though its command was refused or undone", p.Mark).by(p.call, s)
@@ -225,7 +225,7 @@ func (k *checker) checkDropped(s *call) {
 		source := topic == ExpiryChannel || strings.HasSuffix(topic, "*") || t.Trim.Partition == PartitionOf(topic, k.count)
 		return source && t.Trim.Cause != CauseEarlier && s.sent <= t.got && t.sent <= s.Ended
 	})
-	if relayed && k.report.Timed && k.lossEnded == 0 && !trimmed && !k.faults.touched(s.Node, s.sent-noticeTime, s.Ended+noticeTime) {
+	if relayed && k.report.Timed && !k.metLoss(span{s.sent, s.Ended}) && !trimmed && !k.faults.touched(s.Node, s.sent-noticeTime, s.Ended+noticeTime) {
 		k.violate(RuleMessageHeard, "a gateway that had no fault dropped a subscriber").by(s)
 	}
 }

@@ -39,7 +39,7 @@ type claimOp struct {
 	inDoubt, deposed bool
 	reset            reset // of an OPEN
 
-	// Of a claim: it said rewound, a loss may explain that, and the tokens whose OPENs failed. Those
+	// Of a claim: it said rewound, a loss may have taken the name's position, and the tokens whose OPENs failed. Those
 	// may have stored a reset first.
 	rewound, afterLoss bool
 	failedOpens        map[int64]bool
@@ -55,7 +55,7 @@ func (o ownership) claim(op claimOp) (next []ownership) {
 	if o.reset != noReset && op.rewound && op.at.Seq == 0 {
 		next = append(next, ownership{op.token, op.at, false, surelyReset})
 	}
-	if o.reset != surelyReset && op.at == o.at && (!op.rewound || op.afterLoss) {
+	if o.reset != surelyReset && op.at == o.at && (!op.rewound || op.afterLoss && o.at == Position{}) {
 		next = append(next, ownership{op.token, o.at, false, noReset})
 	}
 	return next
@@ -86,7 +86,7 @@ func (k *checker) mayReset(p *partition, c *call) bool {
 	trimmed := func(t *call) bool {
 		return t.gaveUp(p.id, 0, c.got) || c.Fate == doubtful && t.Trim.Partition == p.id
 	}
-	return parseOpen(c.args()).from == "SNAPSHOT" || !k.trimsKnown || k.lossEnded != 0 || slices.ContainsFunc(k.trims, trimmed)
+	return parseOpen(c.args()).from == "SNAPSHOT" || !k.trimsKnown || len(p.losses) > 0 || slices.ContainsFunc(k.trims, trimmed)
 }
 
 // resetBy tells from an OPEN's reply whether its stream starts with a snapshot.
@@ -106,7 +106,7 @@ func (k *checker) resetBy(p *partition, c *call) reset {
 
 func (k *checker) checkNamed(p *partition, name string) {
 	calls := p.named[name]
-	if slices.ContainsFunc(calls, func(c *call) bool { return !k.afterLoss(c) }) {
+	if k.mayHaveLost(p, calls) {
 		k.report.Skipped++
 		return
 	}
@@ -140,7 +140,7 @@ func (k *checker) checkNamed(p *partition, name string) {
 				k.violate(RuleFencing, "partition %d: a claim repeats a token", p.id).by(claims[info.Token], c)
 			}
 			op.token, op.at, claims[info.Token] = info.Token, info.Position, c
-			op.rewound, op.afterLoss = info.Rewound != 0, k.lossEnded != 0
+			op.rewound, op.afterLoss = info.Rewound != 0, len(p.losses) > 0
 		}
 		if op.inDoubt {
 			s.add(op, c, forever)

@@ -1,65 +1,118 @@
 package check
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
 )
 
-// A call's time runs from its sending, and only its connection's work puts that off. So while a connection is served
-// nothing, all its calls share one timeout, however many stand in line.
+// A call's time runs from its sending, and only its connection's work puts that off. A client sees that work only by the
+// replies, so the time between two counts against each call that waits if the second is a failure, or if its active was down.
 
 var plainPops = []string{"LPOP", "RPOP", "ZPOPMIN", "SPOP", "GETDEL"}
 
-// drought is a connection's calls since it was last served anything.
-type drought struct {
-	since   int64
-	blocked int64   // for how long they have asked to wait, in all
-	popped  bool    // one is a pop that was sent, and so may have been awaited for half a timeout more
-	late    []*call // those that have outlasted their time, oldest first
+// line is a connection's latest calls through a gateway, in order.
+type line struct {
+	calls  []*call
+	judged int // so many are kept only since the others stood behind them
 }
 
-// noteDrought is given each call, in its connection's order.
-func (k *checker) noteDrought(c *call) {
-	if !c.Relayed {
-		return
+// join is given each call in its connection's order, and returns those that were unanswered when it was sent.
+func (k *checker) join(c *call) (ahead []*call) {
+	l := k.gateways.lines[c.conn]
+	if l == nil {
+		l = &line{}
+		k.gateways.lines[c.conn] = l
 	}
-	d := k.gateways.droughts[c.conn]
-	defer func() { k.gateways.droughts[c.conn] = d }()
-	timeout := k.gateways.timeouts[c.Node]
-	awaitedPop := blocksFor(c) > 0 && c.Got-max(c.Sent, c.Turn.Ended) > blocksFor(c)+timeout+timeout/10 // which checkRelayed judges
-	if awaitedPop || mayHaveBeenServed(c) {                                                             // perhaps while the calls ahead of it waited
-		d.late = slices.DeleteFunc(d.late, func(ahead *call) bool { return c.Sent <= ahead.Got })
-		d.since, d.blocked, d.popped = c.Got, 0, false
-		return
-	}
-	d.blocked += blocksFor(c)
-	allowed := timeout + timeout/10 + d.blocked
-	if d.popped = d.popped || Code(c.Reply) == "UNKNOWN" && slices.Contains(plainPops, c.args()[0]); d.popped {
-		allowed += timeout / 2
-	}
-	if c.Got-max(c.Sent, d.since) > allowed+tripTime+int64(k.ClockDrift*float64(allowed))+k.stalledFor(c) && c.Sent < c.Turn.Ended {
-		d.late = append(d.late, new(*c))
-	}
-}
-
-// mayHaveBeenServed includes a sweep, whose time grows as its parts are answered.
-func mayHaveBeenServed(c *call) bool {
-	code := Code(c.Reply)
-	return code != "UNAVAILABLE" && code != "UNKNOWN" || c.Idle || sweeps(c) || flushes(c)
-}
-
-func (k *checker) checkDroughts() {
-	var late []*call
-	for d := range maps.Values(k.gateways.droughts) {
-		late = append(late, d.late...)
-	}
-	slices.SortFunc(late, func(a, b *call) int { return cmp.Compare(a.Serial, b.Serial) })
-	for _, c := range late {
-		if k.report.Timed && !k.faults.touched(c.Node, c.Turn.Began, c.got) {
-			k.violate(RulePrompt, "a gateway with a timeout of %v took %v, and served the connection nothing meanwhile",
-				time.Duration(k.gateways.timeouts[c.Node]), time.Duration(c.Got-c.Sent)).by(c)
+	k.judgeLine(l, c.Sent)
+	ahead = l.calls[l.judged:]
+	if l.calls = append(l.calls, new(*c)); l.judged > 0 {
+		for l.calls[0].Got < l.calls[l.judged].Sent {
+			l.calls, l.judged = l.calls[1:], l.judged-1
 		}
 	}
+	return ahead
+}
+
+func (k *checker) checkLines() {
+	var all []*line
+	for l := range maps.Values(k.gateways.lines) {
+		all = append(all, l)
+	}
+	slices.SortFunc(all, func(a, b *line) int { return a.calls[0].Serial - b.calls[0].Serial })
+	for _, l := range all {
+		k.judgeLine(l, forever)
+	}
+}
+
+// judgeLine times the calls that were answered before some time, and that had to wait for another.
+func (k *checker) judgeLine(l *line, before int64) {
+	for ; l.judged < len(l.calls) && l.calls[l.judged].Got < before; l.judged++ {
+		c := l.calls[l.judged]
+		timeout := k.gateways.timeouts[c.Node]
+		if c.Got-c.Sent <= timeout || c.Sent >= c.Turn.Ended || c.Idle || c.Broken != "" || !k.report.Timed || k.faults.touched(c.Node, c.Turn.Began, c.got) {
+			continue
+		}
+		var unserved, blocked int64
+		for _, other := range l.calls {
+			blocked += blocksFor(other) * count(other.span().meets(c.span()))
+		}
+		grace := timeout / 10
+		for i, head := range l.calls[:l.judged+1] {
+			if head.Got <= c.Sent {
+				continue
+			}
+			unserved += k.unserved(span{max(c.Sent, head.Turn.Ended, head.Sent), head.Got}, l.calls[i:])
+			switch {
+			case Code(head.Reply) != "UNAVAILABLE" && slices.Contains(plainPops, head.args()[0]):
+				grace = max(grace, timeout/2+timeout/10)
+			case mayCross(head) && i > 0 && l.calls[i-1].Answered(), i > 0 && mayCross(l.calls[i-1]) && l.calls[i-1].Answered():
+				grace = max(grace, timeout/3)
+			}
+		}
+		if allowed := timeout + grace + blocked; unserved > allowed+tripTime+int64(k.ClockDrift*float64(c.Got-c.Sent))+k.stalledFor(c) {
+			k.violate(RulePrompt, "a gateway with a timeout of %v took %v, and for %v of that it served the connection nothing",
+				time.Duration(timeout), time.Duration(c.Got-c.Sent), time.Duration(unserved)).by(c)
+		}
+	}
+}
+
+// unserved returns for how much of a wait a connection was surely served nothing. The first of the calls ended the wait.
+func (k *checker) unserved(wait span, calls []*call) int64 {
+	head, timeout := calls[0], k.gateways.timeouts[calls[0].Node]
+	if wait.from >= wait.to || head.Idle || sweeps(head) || flushes(head) {
+		return 0
+	}
+	if blocksFor(head) > 0 && wait.to-wait.from > blocksFor(head)+timeout+timeout/10 { // it was awaited, which checkRelayed judges
+		return 0
+	}
+	idle := spans{wait}
+	if !failed(head) {
+		if idle = k.downTimes(head).within(wait); idle.cover(wait) < timeout/2 { // which P8 lets pass for work
+			return 0
+		}
+	}
+	// Those behind it may have run meanwhile. That takes no time to speak of, unless a fault slows them.
+	for _, c := range calls[1:] {
+		if !failed(c) && c.Sent < wait.to {
+			idle = idle.without(k.outagesFor(c, c.Needs).without(k.downTimes(c)).within(span{c.Sent, wait.to}))
+		}
+	}
+	return idle.cover(wait)
+}
+
+// downTimes returns when the active of a call's one partition was not running, and no reply of its own can have been on its way.
+func (k *checker) downTimes(c *call) spans {
+	if len(c.Needs) != 1 || c.Run != 0 {
+		return nil
+	}
+	var down, late []span
+	for _, f := range k.faults.spans {
+		if slices.Contains(f.Link, c.Node) {
+			late = append(late, f.span())
+		} else if f.Note == Down && len(k.layout.placements) > 0 {
+			down = append(down, k.layout.during(f.span(), c.Needs[0], func(placement *call) bool { return slices.Contains(f.Nodes, placement.Node) })...)
+		}
+	}
+	return union(down).without(union(late))
 }

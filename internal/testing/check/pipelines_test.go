@@ -28,6 +28,7 @@ func TestAPipelineThatIsServedNothingHasOneTimeout(t *testing.T) {
 	} {
 		report := check.Check(written(0, append(c.calls,
 			check.Event{Kind: check.KindGateway, Source: "x", Node: "g:1", Timeout: time.Second},
+			check.Event{Kind: check.KindFault, Source: "x", Sent: 1},
 			check.Event{Kind: check.KindWatch, Source: "x", Nodes: []string{"a:1"}},
 		)...), check.Options{})
 		if (report.Counts[check.RulePrompt] > 0) != c.late {

@@ -26,9 +26,12 @@ const (
 	// every fault from Sent on. P5 is checked only from then.
 	KindWatch Kind = "watch"
 	// KindFault says that Nodes were not running, or not connected, from Sent
-	// to Got. A Got of zero means that the fault never ended.
+	// to Got. A Got of zero means that the fault never ended. One that spares them may be on a Link.
 	KindFault Kind = "fault"
-	// KindReturn says that a partition whose copies had all restarted was given an active at Got.
+	// KindPlacement says that from Sent on, Nodes hold the copies of Partitions, and Node is their active. With no
+	// Partitions, it lists the cluster's nodes. In a record that has none, any node may hold anything.
+	KindPlacement Kind = "placement"
+	// KindReturn says that Partitions, whose copies had all restarted, were given an active at Got.
 	KindReturn Kind = "return"
 	// KindGateway says that Node is a gateway, which holds a command for Timeout at most.
 	KindGateway Kind = "gateway"
@@ -43,7 +46,8 @@ const (
 	KindWatchTrims Kind = "watch-trims"
 	// KindTrim is a Trim that took effect between Sent and Got.
 	KindTrim Kind = "trim"
-	// KindLoss is a restore or a forced recovery, over by Got.
+	// KindLoss is a disaster at Sent, and a restore or a forced recovery that was over by Got. It may have taken any
+	// earlier write of Partitions, or of all if it lists none.
 	KindLoss Kind = "loss"
 	// KindPublish is a call that publishes its Mark on the channel in Note.
 	KindPublish Kind = "publish"
@@ -61,6 +65,7 @@ const (
 
 // The Notes of the faults that some rules know.
 const (
+	Down     = "down"
 	FullDisk = "fault: full disk"
 	SlowDisk = "fault: slow disk"
 )
@@ -101,6 +106,8 @@ type Event struct {
 	Uncertainty time.Duration `json:"uncertainty,omitempty"`
 	Timeout     time.Duration `json:"timeout,omitempty"`
 	Nodes       []string      `json:"nodes,omitempty"`
+	Link        []string      `json:"link,omitempty"` // a gateway and a node
+	Partitions  []int         `json:"partitions,omitempty"`
 	Note        string        `json:"note,omitempty"`
 	Trim        *Trim         `json:"trim,omitempty"`
 }
@@ -181,6 +188,11 @@ func (r *Recorder) Fault(what string, nodes ...string) (end func()) {
 	return r.begin(Event{Kind: KindFault, Sent: r.now(), Nodes: nodes, Note: what})
 }
 
+// LinkFault is Fault for the way between a gateway and a node, which both stay well.
+func (r *Recorder) LinkFault(what, gateway, node string) (end func()) {
+	return r.begin(Event{Kind: KindFault, Sent: r.now(), Link: []string{gateway, node}, Note: what})
+}
+
 // Drain is Fault for a gateway that is told to stop.
 func (r *Recorder) Drain(what, gateway string) (end func()) {
 	return r.begin(Event{Kind: KindFault, Sent: r.now(), Nodes: []string{gateway}, Note: what, Draining: true})
@@ -203,10 +215,9 @@ func (r *Recorder) begin(e Event) (end func()) {
 	}
 }
 
-// Loss records that a restore or a forced recovery has just taken effect.
-func (r *Recorder) Loss(what string) {
-	now := r.now()
-	r.Add(Event{Kind: KindLoss, Sent: now, Got: now, Note: what})
+// Loss records that a restore or a forced recovery has just taken effect, after a disaster at some time.
+func (r *Recorder) Loss(what string, since int64, partitions ...int) {
+	r.Add(Event{Kind: KindLoss, Sent: since, Got: r.now(), Partitions: partitions, Note: what})
 }
 
 // Stuck records that a healed cluster failed to make progress.

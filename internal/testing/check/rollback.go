@@ -11,7 +11,7 @@ func (k *checker) followRollback(s *stream, e StreamEvent, fail func(Rule, strin
 	switch {
 	case s.last != s.call:
 		fail(RuleSequence, "it did not come first")
-	case e.Reason == "diverged" && k.lossEnded == 0:
+	case e.Reason == "diverged" && !s.partition.mayHaveCut(r.at.Branch):
 		fail(RuleRollback, "saved changes left history, with no restore or forced recovery")
 	case e.Reason != "diverged" && e.Reason != "trimmed" && (e.Reason != "requested" || !wholesale) && (e.Reason != "unsupported" || r.accepts("overwrite")):
 		fail(RuleRollback, "it gives no valid reason")

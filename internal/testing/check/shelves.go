@@ -9,6 +9,7 @@ import (
 type shelf struct {
 	topic     topic
 	partition int
+	section   int
 }
 
 type topic uint8
@@ -32,3 +33,19 @@ type memoryShelves map[shelf][]*call
 
 func (m memoryShelves) put(on shelf, c *call)        { m[on] = append(m[on], c) }
 func (m memoryShelves) all(on shelf) iter.Seq[*call] { return slices.Values(m[on]) }
+
+// section is shelves of their own within others.
+type section struct {
+	shelves
+	number int
+}
+
+func (s section) put(on shelf, c *call) {
+	on.section = s.number
+	s.shelves.put(on, c)
+}
+
+func (s section) all(on shelf) iter.Seq[*call] {
+	on.section = s.number
+	return s.shelves.all(on)
+}

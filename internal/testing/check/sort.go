@@ -6,7 +6,9 @@ import "slices"
 // and puts it on the shelves where it is judged.
 func (k *checker) sort(c *call) {
 	if c = k.timed(c); c.Kind != KindCall {
-		k.testifyOfMessage(c)
+		if c.Turn.Began = c.Sent; c.Kind == KindPublish {
+			k.noteNeeds(c, k.partitionsOfMessage(c))
+		}
 		k.shelves.put(shelf{topic: ofMessages}, c)
 		return
 	}
@@ -18,16 +20,15 @@ func (k *checker) sort(c *call) {
 	k.noteTimedKeys(c)
 	k.noteNamed(c)
 	k.noteTurn(c)
-	k.noteDrought(c)
 	k.noteRun(c)
 	switch {
 	case isStreamCall(c):
 		k.checkTimely(c)
 		k.sortStreamCall(c)
-	case flushes(c):
-		k.noteFlush(c)
-		fallthrough
-	case sweeps(c):
+	case flushes(c), sweeps(c):
+		if k.noteNeeds(c, k.sweptBy(c)); flushes(c) {
+			k.noteFlush(c)
+		}
 		k.noteSilence(c, k.sweptDatabase(c))
 		k.shelves.put(shelf{topic: ofSweeps}, c)
 	case spansSlots(c):
@@ -37,7 +38,6 @@ func (k *checker) sort(c *call) {
 	}
 	if c.Relayed {
 		k.noteOutcome(c)
-		k.noteTimeout(c)
 		if blocksFor(c) <= 0 {
 			k.shelves.put(shelf{topic: ofGateways}, c)
 		}
@@ -86,7 +86,7 @@ func (k *checker) noteMark(c *call) {
 
 func (k *checker) shelve(partition int, c *call) {
 	k.partitions[partition] = true
-	k.shelves.put(shelf{ofPartition, partition}, c)
+	k.shelves.put(shelf{topic: ofPartition, partition: partition}, c)
 }
 
 // sortCommand is given a call's parts, or just the call. The rules for blocking pops need a divided call too.
@@ -97,6 +97,7 @@ func (k *checker) sortCommand(c *call, parts []*call) {
 		all = append(all, PartitionOf(tag, k.count))
 	}
 	k.noteDoubts(c, all)
+	k.noteNeeds(c, all)
 	k.noteSilence(c, all)
 	k.noteMember(c, all)
 	for _, part := range parts {
@@ -106,7 +107,7 @@ func (k *checker) sortCommand(c *call, parts []*call) {
 			continue
 		}
 		id := PartitionOf(tag, k.count)
-		if k.testify(c, id); part != c {
+		if part != c {
 			c.Role, part.Role = divided, portion
 		}
 		if part != c && !slices.Contains(told, id) {

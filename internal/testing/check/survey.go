@@ -56,7 +56,7 @@ func (k *checker) learnSetting(s *survey) bool {
 		case KindTrim:
 			k.loadTrim(c)
 		case KindLoss:
-			k.lossEnded = max(k.lossEnded, c.got)
+			k.losses = append(k.losses, c)
 		case KindStuck:
 			k.violate(RuleProgress, "%s", c.Note)
 		case KindFinished:
@@ -69,13 +69,15 @@ func (k *checker) learnSetting(s *survey) bool {
 			k.gateways.returns = append(k.gateways.returns, c)
 		case KindRelease:
 			k.sweeps.releases = append(k.sweeps.releases, c)
+		case KindPlacement:
+			k.layout.place(c)
 		case KindClock:
 		default:
 			k.violate(RuleRecord, "event %d is of unknown kind %q", c.Serial, c.Kind)
 		}
 	}
 	for _, source := range slices.Sorted(maps.Keys(s.sources)) {
-		if s.sources[source] && !finished[source] {
+		if s.sources[source] && !finished[source] && !k.cutShort {
 			k.violate(RuleProgress, "source %q did not finish its read-back and drain", source)
 		}
 	}

@@ -87,7 +87,7 @@ func (k *checker) checkLingering(p *partition) {
 			}
 		}
 		for _, v := range p.views {
-			if v.Epoch > s.Epoch && k.afterLoss(s.call) == k.afterLoss(v.call) {
+			if v.Epoch > s.Epoch && p.afterLoss(s.call) == p.afterLoss(v.call) {
 				note(v.call)
 			}
 		}

@@ -72,7 +72,7 @@ func (c *call) gaveUp(partition int, seq, by int64) bool {
 // checkTrimmed requires that a stream which is told "trimmed" at a position wanted a change that had been.
 func (k *checker) checkTrimmed(s *stream, c *call, seq int64) {
 	// After a restore or a forced recovery, one sequence can stand for two changes.
-	if !k.trimsKnown || k.lossEnded != 0 {
+	if !k.trimsKnown || s.partition.mayHaveCut(s.request.at.Branch) {
 		return
 	}
 	if !slices.ContainsFunc(k.trims, func(t *call) bool { return t.gaveUp(s.partition.id, seq+1, c.got) }) {

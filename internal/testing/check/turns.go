@@ -37,9 +37,9 @@ func (k *checker) checkUnserved() {
 	slices.SortFunc(unserved, func(a, b *call) int { return cmp.Compare(a.Serial, b.Serial) })
 	excused := map[connID]*call{}
 	for _, c := range unserved {
-		switch ahead := excused[c.conn]; {
-		case ahead != nil && c.Sent < ahead.Got:
-		case mayCross(c) && k.ranOutOfTurns(c, crossings):
+		switch ahead, waited := excused[c.conn], c.Got-c.Sent >= k.leastWait(c); {
+		case waited && ahead != nil && c.Sent < ahead.Got:
+		case waited && (mayCross(c) || followsCrossing(c, crossings)) && k.ranOutOfTurns(c, crossings):
 			excused[c.conn] = c
 			k.report.Outwaited++
 		default:
@@ -51,6 +51,11 @@ func (k *checker) checkUnserved() {
 // mayCross adds the bare commands of a cluster that may have reached format level 5, though their clients cannot be sure.
 func mayCross(c *call) bool { return c.Crosses || c.Run != 0 && spansSlots(c) && hasSeveralGroups(c) }
 
+// followsCrossing reports that a call has stood behind one until it was refused, and so has shared its timeout.
+func followsCrossing(c *call, crossings []*call) bool {
+	return slices.ContainsFunc(crossings, func(x *call) bool { return x.conn == c.conn && x.Serial < c.Serial && c.Got-tripTime <= x.Got })
+}
+
 // waitBegan returns the start of the last timeout for which a call was unanswered.
 func (k *checker) waitBegan(c *call) int64 {
 	return max(c.Turn.Began, c.Got-k.gateways.timeouts[c.Node])
@@ -59,29 +64,18 @@ func (k *checker) waitBegan(c *call) int64 {
 // ranOutOfTurns reports whether a transaction has spent its whole timeout on faults and rivals, with some of each.
 func (k *checker) ranOutOfTurns(c *call, crossings []*call) bool {
 	from, to := k.waitBegan(c), c.Got
-	if float64(to-from) < float64(k.gateways.timeouts[c.Node])*(1-k.ClockDrift)*9/10 {
+	rivals, needs := k.rivalsServed(c, from, crossings), slices.Clone(c.Needs)
+	for _, x := range crossings {
+		if slices.Contains(rivals, x) || x.conn == c.conn && x.Turn.Began == c.Turn.Began {
+			needs = append(needs, x.Needs...)
+		}
+	}
+	causes := k.hiddenFaults(c.Node, needs, span{from, to})
+	if len(causes) == 0 || len(rivals) == 0 {
 		return false
 	}
-	type span struct{ from, to int64 }
-	var causes []span
-	for _, f := range k.faults.spans {
-		for _, s := range []span{{f.sent, min(f.got, f.sent+longestOutage)}, {f.got, f.got}} {
-			if s.from <= to && from <= s.to {
-				causes = append(causes, s)
-			}
-		}
-	}
-	for _, r := range k.gateways.returns { // a restart of all of a partition's copies also costs a recovery
-		if from <= r.got && r.got <= to {
-			causes = append(causes, span{r.got, r.got})
-		}
-	}
-	faults := len(causes)
-	for _, rival := range k.rivalsServed(c, from, crossings) {
+	for _, rival := range rivals {
 		causes = append(causes, span{rival.Got, rival.Got})
-	}
-	if faults == 0 || len(causes) == faults {
-		return false
 	}
 	slices.SortFunc(causes, func(a, b span) int { return cmp.Compare(a.from, b.from) })
 	for _, s := range append(causes, span{to, to}) {
@@ -91,6 +85,22 @@ func (k *checker) ranOutOfTurns(c *call, crossings []*call) bool {
 		from = max(from, s.to)
 	}
 	return true
+}
+
+// hiddenFaults returns what counts of the faults that struck some partitions during a wait.
+func (k *checker) hiddenFaults(gateway string, partitions []int, wait span) (causes []span) {
+	slices.Sort(partitions)
+	for _, p := range slices.Compact(partitions) {
+		for _, f := range k.faultsOn(route{gateway, p}) {
+			causes = append(causes, span{f.sent, min(f.got, f.sent+longestOutage)}, span{f.got, f.got})
+		}
+		for _, r := range k.gateways.returns { // a restart of all of a partition's copies also costs a recovery
+			if slices.Contains(r.Partitions, p) {
+				causes = append(causes, span{r.got, r.got})
+			}
+		}
+	}
+	return slices.DeleteFunc(causes, func(s span) bool { return !s.meets(wait) })
 }
 
 // rivalsServed returns other connections' transactions that were served during a call's wait, and had to go before one

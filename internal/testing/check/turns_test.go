@@ -21,7 +21,7 @@ func TestOnlyAFaultAndRivalsTogetherExcuseARefusalInACalm(t *testing.T) {
 	atLevel5 := with(alone(9, 100, 10, "MGET a b", []any{nil, nil}), func(e *check.Event) { e.Atomic = true })
 	older := across(2, 2900, 300, both, []any{nil, nil})
 	recovery := func(ms int64) check.Event {
-		return check.Event{Kind: check.KindReturn, Source: "x", Sent: ms * 1e6, Got: ms * 1e6}
+		return check.Event{Kind: check.KindReturn, Source: "x", Partitions: []int{0}, Sent: ms * 1e6, Got: ms * 1e6}
 	}
 	bare := alone(1, 3000, 950, "DEL a b", unavailable)
 	watch := func(conn int, ms int64, keys string) check.Event { return alone(conn, ms, 10, "WATCH "+keys, "OK") }
@@ -85,7 +85,10 @@ func TestOnlyACrossingThatWritesMayBeATenthLate(t *testing.T) {
 		"it only reads":   {across(1, 3000, 1100, "GET a, GET b", unavailable), false},
 		"it has one slot": {across(1, 3000, 1100, "DEL b, GET {b}2", unavailable), false},
 	} {
-		report := check.Check(twoStreams("", listsFaults, alone(2, 100, 10, "GET a", nil), alone(3, 2900, 10, "WATCH a", "OK"), c.call), check.Options{})
+		report := check.Check(twoStreams("",
+			listsFaults, check.Event{Kind: check.KindFault, Source: "x", Sent: 3100e6}, alone(2, 100, 10, "GET a", nil),
+			alone(3, 2900, 10, "WATCH a", "OK"), across(4, 3000, 50, "GET a, GET b", []any{nil, nil}), c.call,
+		), check.Options{})
 		late := slices.ContainsFunc(report.Violations, func(v *check.Violation) bool { return v.Rule == check.RulePrompt })
 		if late == c.passes || c.passes && !report.OK() {
 			t.Errorf("%s:\n%v", name, report.String())

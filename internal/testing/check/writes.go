@@ -21,24 +21,24 @@ func (k *checker) checkWrites(p *partition) {
 	for _, c := range p.calls {
 		switch change := p.marks[c.Mark]; {
 		case change == nil:
-		case c.Fate == refused && !k.afterLoss(c) && k.revived(p, change):
+		case c.Fate == refused && !p.afterLoss(c) && k.revived(p, change):
 		case c.Fate == refused:
 			k.violate(RuleRefused, "partition %d: a refused write is in the stream", p.id).by(c, change.first)
 		case c.Fate == answered && change.Seq > 0:
-			if saved.add(k, c, change.Seq); !c.Relayed && !k.mayBeForwarded(c) && seen[change.branch] <= c.sent {
+			if saved.add(p, c, change.Seq); !c.Relayed && !k.mayBeForwarded(c) && seen[change.branch] <= c.sent {
 				served(change.branch, c)
 			}
 		}
 	}
 	for _, d := range p.deliveries {
-		saved.add(k, d.call, d.Seq)
+		saved.add(p, d.call, d.Seq)
 	}
 	byEpoch := map[int64]view{}
 	for _, v := range p.views {
 		served(v.branch(), v.call)
-		saved.add(k, v.call, v.Saved)
-		epochs.add(k, v.call, v.Epoch)
-		if other, ok := byEpoch[v.Epoch]; ok && other.branch() != v.branch() && k.lossEnded == 0 {
+		saved.add(p, v.call, v.Saved)
+		epochs.add(p, v.call, v.Epoch)
+		if other, ok := byEpoch[v.Epoch]; ok && other.branch() != v.branch() && p.afterLoss(other.call) && p.afterLoss(v.call) {
 			k.violate(RuleOneActive, "partition %d: epoch %d has two branches", p.id, v.Epoch).by(other.call, v.call)
 		}
 		byEpoch[v.Epoch] = v
@@ -70,8 +70,8 @@ type fact struct {
 	at, value int64
 }
 
-func (f *floor) add(k *checker, c *call, value int64) {
-	if k.afterLoss(c) {
+func (f *floor) add(p *partition, c *call, value int64) {
+	if p.afterLoss(c) {
 		*f = append(*f, fact{c, c.got, value})
 	}
 }

@@ -23,6 +23,8 @@ const (
 	fewPreemptions  = 0.01
 	// settleTime is how long a healed cluster may take. A node that kept failing is shunned for 30 s.
 	settleTime = 60 * time.Second
+	// aftermath is how long it may go on failing calls: for loads, an election, a role change, and a hold on messages.
+	aftermath = 2500 * time.Millisecond
 )
 
 // shape is what a seed chooses before anything runs.
@@ -101,6 +103,8 @@ type cluster struct {
 	finishing   bool             // a node has agreed to finish the upgrade
 	loadedBy    time.Duration    // no load is slowed past this, unless it is 0
 	plotOver    bool
+	endOverload func() // nil unless the world is overloaded
+	layout
 	storm
 	rescue
 	revivals
@@ -130,7 +134,7 @@ func runCluster(r *run, shape shape, plot func(*cluster) error) error {
 		return err
 	}
 	options := check.Options{Revived: c.revived, ExpirySlack: 3 * time.Millisecond, Shortening: 0.015, HistoryAge: c.shape.node.HistoryAge, SlowestWrite: shortestTimeout}
-	options.Hint = c.written.after
+	options.Hint, options.Aftermath = c.written.after, aftermath
 	if c.shape.drifts { // the clocks of deadlines drift too
 		options.ClockDrift = 0.025
 		options.Shortening += options.ClockDrift
@@ -215,6 +219,9 @@ func (c *cluster) build() {
 	c.clients = w.NewMachine("clients").Boot()
 	c.record.Watch(c.addrs...)
 	c.record.WatchTrims()
+	if c.isOverloaded() {
+		c.endOverload = c.record.Fault("overload")
+	}
 	c.every(20*time.Millisecond, func() bool {
 		for _, s := range c.servers {
 			s.supervise()

@@ -32,7 +32,7 @@ func runDisasterIn(r *run, shape shape, plot func(*cluster)) error {
 		c.beginRescue()
 		c.treasure = nil
 		plot(c)
-		c.record.Loss("recover")
+		c.endDisaster()
 		for _, s := range c.inService() {
 			s.comeBack()
 		}

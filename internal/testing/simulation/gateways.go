@@ -137,24 +137,27 @@ func pauseGateway(c *cluster, _ *server) {
 // cutGateway parts a gateway from a node that the others still reach, so no failover comes to its help.
 // What the cut holds up arrives when it heals, perhaps long after the gateway has sent it again.
 func cutGateway(c *cluster, s *server) {
-	a, b := pick(c.run, c.relays...).Machine, s.Machine
+	g := pick(c.run, c.relays...)
+	a, b := g.Machine, s.Machine
 	cut := pick(c.run, c.world.Cut, c.world.CutOneWay, c.world.CutOneWay)
 	if c.oneIn(2) {
 		a, b = b, a
 	}
 	c.tracef("*** cutting %s from %s", a.Name(), b.Name())
 	cut(a, b)
-	c.forAWhile("fault: gateway cut off", func() { c.world.Heal(a, b) })
+	end := c.record.LinkFault("cut", g.addr, s.profile.Addr)
+	c.forAWhile("fault: gateway cut off", func() { c.world.Heal(a, b); end() })
 }
 
 func delayGateway(c *cluster, s *server) {
-	a, b := pick(c.run, c.relays...).Machine, s.Machine
+	g := pick(c.run, c.relays...)
+	a, b := g.Machine, s.Machine
 	if c.oneIn(2) {
 		a, b = b, a
 	}
 	c.tracef("*** slowing %s to %s", a.Name(), b.Name())
 	c.world.Slow(a, b, c.anyUpTo(2*time.Second, 4), c.anyUpTo(200*time.Millisecond, 6))
-	arrived := c.record.Fault("packets are late")
+	arrived := c.record.LinkFault("packets are late", g.addr, s.profile.Addr)
 	c.forAWhile("fault: gateway delayed", func() {
 		c.world.Slow(a, b, 0, 0)
 		c.world.After(c.world.StillSlowFor(a, b), arrived)
@@ -207,7 +210,11 @@ func (c *cluster) keepCalm() error {
 		if err := c.strikeThrice(); err != nil {
 			return err
 		}
-		defer func(longest time.Duration) { c.world.MaxPreempt = longest }(c.world.MaxPreempt)
+		defer func(longest time.Duration) {
+			c.world.MaxPreempt = longest
+			c.record.Fault("overload")
+		}(c.world.MaxPreempt)
+		c.endOverload()
 		c.world.MaxPreempt = time.Millisecond
 		if err := c.pass(3 * time.Second); err != nil { // for the queues to empty
 			return err

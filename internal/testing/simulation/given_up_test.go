@@ -60,7 +60,7 @@ func TestKeysThatARecoveryGaveUpDoNotComeBack(t *testing.T) {
 				})
 				c.expect(c.await("the recovery", settleTime, func() bool { return c.latest.Line != 0 && c.rescued() }))
 				operating = false
-				c.record.Loss("recover")
+				c.endDisaster()
 
 				third.comeBack()
 				c.expect(c.await("the third node", settleTime, func() bool { return !c.latest.NodeNamed(third.Name()).Down }))

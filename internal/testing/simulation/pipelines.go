@@ -49,15 +49,22 @@ func strand(c *cluster, s *server) {
 		c.world.Cut(a, b)
 		cuts = append(cuts, [2]*simhost.Machine{a, b})
 	}
-	for _, g := range writers {
+	var ends []func()
+	cutOff := func(g *relay, s *server) {
 		cut(g.Machine, s.Machine)
+		ends = append(ends, c.record.LinkFault("cut", g.addr, s.profile.Addr))
 	}
-	end, over := c.record.Fault("gateways cut off"), false
+	for _, g := range writers {
+		cutOff(g, s)
+	}
+	over := false
 	c.forThisLong(c.shape.longest+c.upTo(c.shape.longest/4), "fault: stranded with a gateway", func() {
 		for _, pair := range cuts {
 			c.world.Heal(pair[0], pair[1])
 		}
-		end()
+		for _, end := range ends {
+			end()
+		}
 		over = true
 	}, s)
 	c.world.After(c.upTo(60*time.Millisecond), func() {
@@ -66,7 +73,7 @@ func strand(c *cluster, s *server) {
 		}
 		for _, other := range c.others(s) {
 			cut(s.Machine, other.Machine)
-			cut(readers.Machine, other.Machine)
+			cutOff(readers, other)
 		}
 		if !c.oneIn(4) {
 			pause(c, s)

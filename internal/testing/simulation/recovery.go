@@ -24,7 +24,6 @@ func pausePresent(c *cluster, s *server) {
 // rescue is the state of the family Recovery, in which too many voters lose their maps and an operator steps in.
 type rescue struct {
 	rescuing bool    // from a disaster until every partition serves again
-	lossy    bool    // a line has begun or a partition has been forced since then
 	treasure []trove // by partition
 
 	forced    map[int]forcing // by partition
@@ -36,7 +35,7 @@ type rescue struct {
 func (c *cluster) beginRescue() {
 	c.noteBranches()
 	c.rescue = rescue{rescuing: true, treasure: c.findTreasure(), forced: map[int]forcing{}, holdings: map[holding]heldLog{}}
-	c.dataLost = true
+	c.beginDisaster()
 	c.noteHoldings()
 }
 
@@ -251,9 +250,7 @@ func (c *cluster) awaitRescue() error {
 	})
 	err := c.await("every partition to serve after the disaster", settleTime, func() bool { return since != 0 && c.world.Now()-since > time.Second })
 	operating, c.rescuing = false, false
-	if c.lossy {
-		c.record.Loss("recover")
-	}
+	c.endDisaster()
 	return err
 }
 
@@ -378,7 +375,6 @@ func (c *cluster) guardTreasure() {
 // judgeForced holds a forced recovery to the best copy on any node that is up. Only if none of the spared ones is among
 // those may saved writes be given up.
 func (c *cluster) judgeForced(m *partmap.Map, p int) {
-	c.lossy = true
 	forced := forcing{epoch: m.Entries[p].Epoch}
 	c.forced[p] = forced
 	if !c.rescuing {
@@ -429,7 +425,7 @@ func (c *cluster) crossLines(s *server, m *partmap.Map) {
 			c.violate("raft: %s has started a new line of maps, with no disaster", s)
 		}
 		c.counts["lines of maps"]++
-		earlier, later, c.lossy = c.latest, m, true
+		earlier, later = c.latest, m
 		next := newLedger(c.run)
 		next.maps, next.latest = c.maps, m
 		c.ledger = next

@@ -6,7 +6,6 @@ import (
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/control/consensus"
-	"example.com/baton/internal/testing/check"
 )
 
 // roleLimit is P5's.
@@ -96,6 +95,7 @@ func (c *cluster) observe(s *server, m *partmap.Map, d *consensus.Delta) {
 	if m.Line != 0 && m.Line == c.forgotten {
 		return
 	}
+	c.recordMap(m)
 	if c.latest != nil && m.Line != c.latest.Line {
 		c.crossLines(s, m)
 		c.ambush(s)
@@ -123,9 +123,6 @@ func (c *cluster) observe(s *server, m *partmap.Map, d *consensus.Delta) {
 	for p, e := range m.Entries {
 		if e.Index == m.Index {
 			c.watchEpoch(p, e)
-			if now := c.record.Now(); e.Cause == partmap.Recovery {
-				c.record.Add(check.Event{Kind: check.KindReturn, Sent: now, Got: now})
-			}
 			if e.Cause == partmap.ForcedRecovery && c.treasure != nil {
 				c.judgeForced(m, p)
 			}

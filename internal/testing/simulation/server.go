@@ -13,6 +13,7 @@ import (
 	"example.com/baton/internal/control/finder"
 	"example.com/baton/internal/node"
 	"example.com/baton/internal/storage/store"
+	"example.com/baton/internal/testing/check"
 	"example.com/baton/internal/testing/simhost"
 )
 
@@ -72,6 +73,7 @@ func (s *server) start() {
 	c, p := s.cluster, s.Boot()
 	c.tracef("*** start %s", s)
 	s.starts++
+	s.recordStart()
 	s.arena = store.NewArena()
 	cfg := c.shape.node
 	cfg.Profile, cfg.Arena, cfg.ReadLeases = s.profile, s.arena, s.usesLeases()
@@ -102,7 +104,7 @@ func (s *server) start() {
 // end kills the process, or cuts the power.
 func (s *server) end(powerCut bool) {
 	if s.endOutage == nil {
-		s.endOutage = s.ail("down")
+		s.endOutage = s.ail(check.Down)
 	}
 	if p := s.Process(); powerCut {
 		s.PowerCut()

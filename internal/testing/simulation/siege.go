@@ -61,7 +61,7 @@ func (c *cluster) loseData() {
 	if c.mix == nil || c.badDisk != nil || !c.latest.Formed {
 		return
 	}
-	c.dataLost = true
+	c.beginDisaster()
 	victims := slices.DeleteFunc(c.inService(), func(*server) bool { return c.oneIn(4) })
 	c.crash("fault: data lost", true, victims...)
 	for _, s := range victims {
@@ -88,6 +88,6 @@ func (c *cluster) recoverByForce() error {
 	if err := c.settle(); err != nil {
 		return err
 	}
-	c.record.Loss("recover")
+	c.endDisaster()
 	return c.pass(roleLimit) // for fresh keys, which can be checked
 }

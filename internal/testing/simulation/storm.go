@@ -124,9 +124,6 @@ func (c *cluster) forThisLong(d time.Duration, what string, undo func(), victims
 	for _, s := range victims {
 		ends = append(ends, s.ail(what))
 	}
-	if victims == nil {
-		ends = append(ends, c.record.Fault(what))
-	}
 	undone := false
 	once := func() {
 		if !undone {
