@@ -84,7 +84,7 @@ func (c *Credit) ForgetReport() { c.owed, c.lag, c.leastLag = false, 0, 0 }
 
 // isSwamped reports that even the least credits of a node's links add up to too much.
 func (t *Turns) isSwamped(c *Credit) bool {
-	return c.answerTime >= t.Config.Timeout/4 && t.Now < t.Overload.CrowdedUntil && t.AmongMany()
+	return c.answerTime >= c.prompt && t.Now < t.Overload.CrowdedUntil && t.AmongMany()
 }
 
 // NoteSilence is called when a link that owes answers is heard again. Its node may have stalled, or this gateway. But one
