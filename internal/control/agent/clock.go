@@ -19,6 +19,8 @@ const (
 	inStep = 10 * time.Millisecond
 	// mostAsked is how many nodes must be without a time, in a large cluster, before it is taken to have stopped.
 	mostAsked = 9
+	// mostHeard is how many wall clocks of a large cluster the controller takes the median of, to correct the skew.
+	mostHeard = 31
 )
 
 // Clock is the cluster's steady clock, by which deadlines and records are kept.
@@ -178,14 +180,17 @@ func (r *readings) start(wall time.Duration, skewMs int64, step time.Duration) (
 }
 
 // agreed reports whether most of the wall clocks are within step of their median.
-func (r *readings) agreed(step time.Duration) bool {
-	wall, near := median(r.walls), 0
+func (r *readings) agreed(step time.Duration) bool { return 2*r.near(step) > len(r.walls) }
+
+// near counts those that are.
+func (r *readings) near(step time.Duration) (near int) {
+	wall := median(r.walls)
 	for _, w := range r.walls {
 		if (w - wall).Abs() <= step {
 			near++
 		}
 	}
-	return 2*near > len(r.walls)
+	return near
 }
 
 // medianAfter returns the median of some clocks. If they are split in half, and the earlier half shows a time that is known
@@ -232,7 +237,7 @@ func (a *Agent) setClock(now host.Instant) {
 	// Strangers' clocks serve only to correct the skew. They would not follow a controller that slewed by them.
 	needsStrangers := a.driver.leads() && a.sharingPeers() < min(2, len(m.Nodes)-1)
 	if needsStrangers && offset != 0 && !enough {
-		a.watchTwo(now)
+		a.watchOthers(2, now)
 	}
 	switch {
 	case now < a.Clock.stepsUntil && m.Reign.Mirrors():
@@ -249,7 +254,11 @@ func (a *Agent) setClock(now host.Instant) {
 			if found.Abs() <= step/10 { // the wall clocks are back where they were
 				found = 0
 			}
-			a.correctSkew(found)
+			if all := min(nodesUp(m), mostHeard); 2*r.near(step) > all {
+				a.correctSkew(found)
+			} else if a.driver.leads() { // the few that it hears may be the wrong ones
+				a.watchOthers(all-1, now)
+			}
 		}
 	case offset != 0 || !m.LaidOut():
 	case len(r.clocks) > 0:
@@ -314,19 +323,21 @@ func (a *Agent) sharingPeers() (count int) {
 	return count
 }
 
-// watchTwo has the controller watch two nodes that are up, until the next map. Only it corrects the skew, which takes
-// three wall clocks, and it may share no partition.
-func (a *Agent) watchTwo(now host.Instant) {
+// watchOthers has the controller watch so many nodes that are up, until the next map. Only it corrects the skew, and it
+// may share few partitions or none. Those that it adds are spread over the map, which may list a zone's nodes together.
+func (a *Agent) watchOthers(count int, now host.Instant) {
 	m, watched := a.view(), 0
 	for _, p := range a.order {
 		if n := m.Node(p.id); n != nil && !n.Down && p.Watched() {
 			watched++
 		}
 	}
-	for _, n := range m.Nodes {
-		if watched < 2 && n.ID != a.self.Node && !n.Down && !a.contact(n.ID).Watched() {
-			a.contact(n.ID).Watch(a.Timing.FirstContact, now)
-			watched++
+	for first, stride := 0, max(len(m.Nodes)/count, 1); first < stride; first++ {
+		for i := first; i < len(m.Nodes) && watched < count; i += stride {
+			if n := m.Nodes[i]; n.ID != a.self.Node && !n.Down && !a.contact(n.ID).Watched() {
+				a.contact(n.ID).Watch(a.Timing.FirstContact, now)
+				watched++
+			}
 		}
 	}
 }

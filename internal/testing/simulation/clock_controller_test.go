@@ -33,3 +33,36 @@ func TestAControllerThatSharesNoPartitionNoticesThatTheClocksArePutRight(t *test
 		})
 	}
 }
+
+func TestAFewWrongClocksBesideTheControllerSetNoSkew(t *testing.T) {
+	for _, copies := range []int{1, 3} {
+		t.Run(fmt.Sprint(copies), func(t *testing.T) {
+			t.Parallel()
+			r := newRun(1, nil)
+			shape := shape{Init: admin.Init{Nodes: 9, Partitions: 4, Copies: copies, MinCopies: min(copies, 2)}, node: newShape(r).node, zones: 3}
+			err := runCluster(r, shape, func(c *cluster) error {
+				c.held = true
+				c.expect(c.settle())
+				for first := range c.servers { // some of these pairs are all that the controller hears
+					for _, second := range c.servers[first+1:] {
+						for _, by := range []time.Duration{time.Hour, -time.Hour} {
+							c.servers[first].JumpWall(by)
+							second.JumpWall(by)
+							if c.expect(c.pass(time.Second)); c.latest.SkewMs != 0 {
+								return fmt.Errorf("the clocks of %s and %s have made the skew %d ms", c.servers[first], second, c.latest.SkewMs)
+							}
+						}
+					}
+				}
+				c.setClocks(time.Hour)
+				if c.expect(c.pass(3 * time.Second)); c.latest.SkewMs == 0 {
+					c.violate("all clocks have been set, and there is no skew")
+				}
+				return c.settle()
+			})
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
