@@ -82,7 +82,6 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | A gateway that is short of descriptors stalls | none | [In part](bugs/consumers-used-up-a-gateways-descriptors.md) |
 | An early `SIGHUP` kills a gateway | `supervised/early_hangup_*.py` | [In part](bugs/hangup-killed-a-starting-gateway.md); Go unblocks the signal before any code can take it |
 | **Memory and disks** | | |
-| A returning node holds a database twice | `memory/returning_node_*.py` | [Yes](bugs/a-returning-node-holds-a-database-twice.md); it is a patch |
 | A cache does not shrink to fit its new copy | `memory/cache_does_not_shrink_*.py` | [In part](bugs/caches-harmed-the-data-beside-them.md) |
 | Subscriptions may outgrow a small gateway (only read) | none | No |
 | A trail grows while an element is owed | none | [In part](bugs/a-trail-grew-without-limit.md) |

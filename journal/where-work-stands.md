@@ -14,7 +14,6 @@ Delete each line when it is done. [Open bugs](open-bugs.md) has each bug that is
   - After a step of all clocks and a reboot, some partitions' `TIME` twice stayed seconds behind. Over a round trip of 250 ms no heartbeat's time counts, so no clock may start.
   - A standby's `LOAD END` may wait eight hours for 4 GB. A standby does not follow `baton copies`.
   - A backup failed with two of four disks full. `baton archive` exits if no node answers at its start. A seal or the way back seemed to create all 15 databases.
-- **Memory:** [A patch](patches/drop-an-old-copy-for-its-refill.patch) keeps a returning node from holding a database twice, but deletes a copy that `baton recover` may want.
 - **Large clusters:** a killed controller's partitions wait; nodes without a vote are failed with their upstream; a node that slows leaves its queue in doubt.
 - **The checker** times failed calls from their sending, but still has its excuses: a loss turns checks off for a whole run, and a stuck partition excuses itself. No workload has tracking, eviction or a standby.
 - **[Deadlines](deadlines.md)** refuse a late write only when it is due, so one can still be left in doubt behind an outage or slow syncs.

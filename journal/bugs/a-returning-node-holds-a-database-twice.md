@@ -1,17 +1,15 @@
-# A returning node holds a database twice
+# A returning node held a database twice
 
-**Found by** an independent tester of large data (a model). **Open.** Three nodes were 85% full with database 1, and one returned after its history was trimmed. It took 3,650 MiB with a limit of 2,048, and 342 writes to database 0 got `OOM` over 5 s. `e2e/known/memory/returning_node_holds_a_database_twice.py` shows it.
+**Found by** an independent tester of large data (a model). Three nodes were 85% full with database 1, and one returned after its history was trimmed. It took 3,650 MiB with a limit of 2,048, and 342 writes to database 0 got `OOM` over 5 s.
 
-**Cause.** A refill builds the new copy beside the old one, which lives until the swap. The plan counts one copy.
+**Cause.** A refill built the new copy beside the old one, which lived until the swap. The plan counts one copy. A standby that loads again did the same.
 
-**A fix** is in [a patch](../patches/drop-an-old-copy-for-its-refill.patch). Each of its three parts proved necessary.
+**Fix** (`replica/keeper/install.go`). Once holding both takes more than the room that is left, the new keys are freed, and the rest goes to the file alone. When that is whole and in place, the old keys are freed and the file is loaded. So the node has one whole copy on its disk at every moment, and nothing is fetched twice. It goes on reporting the old size meanwhile, or the plan would take the copy from a node that is 97% full.
 
-- A refill that comes to the room which is kept for writes empties the old copy, and starts again. It does not guess beforehand, since the database may have grown, and several refills may fit only one at a time.
-- The node goes on reporting the old size while the copy is pending. Without that, the plan took the copy from a simulated node that was 97% full, and left the partition short.
-- A fill that lacks room frees dropped copies itself. Without that it outran their thread, and 22 writes still got `OOM` over 1 s.
+The tester's script held in three runs of three, with no write refused and 2,069 MiB at most. With every replacement forced through its file, 400 simulated seeds passed, and so did the tests of restores and standbys.
 
-**What has been run on it.** The case held in two runs of two, with no write refused and 2,150 MiB at most. Its test, `TestAReturningNodeHoldsADatabaseTwiceOnlyIfItHasTheRoom`, passes, and fails without either of the first two parts. The tests of `replica`, `control`, `node` and the simulator passed before the third part was added. **After it, only the tests of fills were run,** and no tester has tried to break it. That is why it is not applied.
+**Tried first:** deleting the old copy and starting again. That left `baton recover` nothing on that node until the refill ended, so it could not be done for a member of the set or a standby's active.
 
-**What it would cost.** What had been fetched is fetched again. Until the refill ends, `baton recover` has no old copy on that node, which matters if all the others are lost just then.
+**Tests.** `TestAReturningNodeHoldsADatabaseTwiceOnlyIfItHasTheRoom` failed without the fix. `TestANodeWithNoRoomForTwoCopiesAlwaysHasOneOnItsDisk` cuts the power in each phase.
 
-**What it leaves.** A copy that a set names, or that its partition needs before it can serve, is still held twice: it may be what a recovery needs. By a reading, so is a standby's copy that its shipper loads again.
+**Cost.** Such a refill reads its file once more, and the copy answers no recovery meanwhile. If that read fails, the node stops, as it does when the file cannot be put in place. A source gives up its pin on the later records after a minute of silence, so a load that takes longer can meet a trim, and be fetched again.

@@ -24,8 +24,7 @@ func (c *Copy) weighSnapshot() {
 	case heavy && s.revocable:
 		c.revokeFresh()
 	case heavy && c.lead == nil && c.role != replica: // no write waits for this copy
-		s.keys.Close()
-		s.spoiled = true
+		c.spoilSnapshot()
 	case s.holdsWrites.Swap(heavy) != heavy && c.follow != nil:
 		c.follow.tellBacklog()
 	}

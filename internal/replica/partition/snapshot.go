@@ -221,14 +221,16 @@ type Swap struct {
 	Base history.Base
 	Keys *store.Store
 	// allowed is asked under the lock, when the copy is about to be replaced.
-	allowed func() bool
+	allowed  func() bool
+	oldBytes int64
 }
 
 func (c *Copy) newSwap(base history.Base, allowed func() bool) *Swap {
 	c.lock()
 	base.Generation, base.Damaged = c.files.Base.Generation+1, (c.files.Damaged || c.unfit()) && base.Index > 0
+	oldBytes := c.lookAtKeys().Bytes
 	c.unlock()
-	return &Swap{copy: c, Base: base, Keys: c.env.newStore(c.id), allowed: allowed}
+	return &Swap{copy: c, Base: base, Keys: c.env.newStore(c.id), allowed: allowed, oldBytes: oldBytes}
 }
 
 // NewRefill returns a swap for the snapshot of the active that f follows.
@@ -273,6 +275,27 @@ func (c *Copy) NewRemoval(e *partmap.Entry) *Swap {
 // Partition returns the partition whose copy is replaced.
 func (s *Swap) Partition() record.PartitionID { return s.copy.id }
 
+// DoubledBytes is the memory that it takes to have both the old keys and the new.
+func (s *Swap) DoubledBytes() int64 { return min(s.oldBytes, s.Keys.Bytes()) }
+
+// FreeNew empties Keys.
+func (s *Swap) FreeNew() {
+	s.Keys.Free()
+	s.Keys = s.copy.env.newStore(s.copy.id)
+}
+
+// FreeOld frees the copy's keys ahead of Finish. Until then it goes on reporting their size, which keeps its room in the plan.
+func (s *Swap) FreeOld() {
+	c := s.copy
+	c.lock()
+	c.spoilSnapshot()
+	old := c.keys.Store
+	c.unlock()
+	if old != nil {
+		old.Free()
+	}
+}
+
 // Start stops the copy, so that its snapshot file can be replaced.
 func (s *Swap) Start() error {
 	c, f := s.copy, &s.copy.files
@@ -315,11 +338,15 @@ func (s *Swap) Discard() {
 	}
 }
 
-func (c *Copy) replace(base *history.Base, data *store.Store) {
+func (c *Copy) spoilSnapshot() {
 	if s := c.care.snapshotting; s != nil {
 		s.spoiled = true
 		s.keys.Close()
 	}
+}
+
+func (c *Copy) replace(base *history.Base, data *store.Store) {
+	c.spoilSnapshot()
 	if c.log.Saved > 0 {
 		c.former.branches, c.former.saved = slices.Clone(c.log.Branches), c.log.Saved
 	}

@@ -96,6 +96,7 @@ func (f *filler) fetchSnapshot(r *refill, q bulkRequest) (*partition.Intake, err
 	swap := r.first.NewRefill(base)
 	in := f.Keeper.Install(swap)
 	defer in.Discard()
+	in.AwaitRoom = f.awaitRoom
 	class := scheduler.Urgent
 	for {
 		frame, err := f.conn.Receive()
