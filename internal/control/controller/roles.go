@@ -141,10 +141,10 @@ func (d *draft) withoutSpares(p record.PartitionID, e, next *partmap.Entry, fit 
 	if d.handingOver(e, next) {
 		return fit
 	}
-	plan := d.m.Plan[p]
-	moved := next.Cause == partmap.Settle && slices.Contains(plan, next.Active.Node) && d.planIsMet(p, e, fit, n)
+	wanted, met := d.wantedMembers(p, e, fit, n)
+	moved := next.Cause == partmap.Settle && met && slices.Contains(wanted, next.Active.Node)
 	keep := slices.DeleteFunc(slices.Clone(fit), func(m partmap.Member) bool {
-		return m != next.Active && (d.m.Node(m.Node).Stopping || moved && !slices.Contains(plan, m.Node))
+		return m != next.Active && (d.m.Node(m.Node).Stopping || moved && !slices.Contains(wanted, m.Node))
 	})
 	if len(keep) < d.m.MinCopies {
 		return fit
@@ -161,15 +161,42 @@ func (d *draft) handingOver(e, next *partmap.Entry) bool {
 	return next.Cause == partmap.HandOver || e.Cause == partmap.HandOver && !serves
 }
 
-// planIsMet reports whether every planned copy is a fit member, and has said in this epoch that it has its history.
-func (d *draft) planIsMet(p record.PartitionID, e *partmap.Entry, fit []partmap.Member, n *news) bool {
-	for _, id := range d.m.Plan[p] {
+// wantedMembers returns the planned nodes, and a stand-in for each that needs one, which is no drained node. It reports
+// whether every one is a fit member, and has said in this epoch that it has its history.
+func (d *draft) wantedMembers(p record.PartitionID, e *partmap.Entry, fit []partmap.Member, n *news) (wanted []partmap.NodeID, met bool) {
+	whole := func(id partmap.NodeID) bool {
 		r, member := d.reportOf(id), slices.ContainsFunc(fit, func(m partmap.Member) bool { return m.Node == id })
-		if !member || r == nil || r.MapIndex < e.Index || slices.Contains(n.lacking, id) {
-			return false
+		return member && r != nil && r.MapIndex >= e.Index && !slices.Contains(n.lacking, id)
+	}
+	wanted = d.m.Plan[p]
+	for _, id := range d.m.Plan[p] {
+		if whole(id) {
+			continue
+		}
+		if !d.needsStandIn(p, e, id) {
+			return nil, false
+		}
+		members := slices.Concat([]partmap.Member{e.Active}, e.Set)
+		i := slices.IndexFunc(members, func(m partmap.Member) bool {
+			return !slices.Contains(wanted, m.Node) && whole(m.Node) && !d.m.Node(m.Node).Drained
+		})
+		if i < 0 {
+			return nil, false
+		}
+		wanted = append(slices.Clip(wanted), members[i].Node)
+	}
+	return wanted, true
+}
+
+func (d *draft) isDrained(m partmap.Member) bool { return d.m.Live(m) && d.m.Node(m.Node).Drained }
+
+func (d *draft) drainedMembers(e *partmap.Entry) (count int) {
+	for _, m := range e.Set {
+		if d.isDrained(m) {
+			count++
 		}
 	}
-	return true
+	return count
 }
 
 // pending returns the copies to fill: the planned ones that are not members. It adds spares if those are too few to
@@ -206,7 +233,7 @@ func (d *draft) pending(p record.PartitionID, e, next *partmap.Entry, fit, worki
 			coming++
 		}
 	}
-	wanted := max(short, min(coming+d.standIns(p, next), d.m.Copies-fit))
+	wanted := max(short, min(coming+d.standIns(p, next), d.m.Copies-fit+d.drainedMembers(next)))
 	if coming >= wanted {
 		return pending
 	}

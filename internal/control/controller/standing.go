@@ -268,19 +268,24 @@ func (d *draft) judgeStanding(n *partmap.Node, s *nodeState) {
 	n.Shunned = !n.Down && d.now < max(s.shunned.until, s.keptOut.until)
 }
 
-// standIns counts the spares that a partition lacks for planned nodes that have long been slow, failing, or cut off
-// from its active. The plan keeps such a node, so that its peers go on watching it, and it gets its copies back when it recovers.
+// needsStandIn reports that a planned node has long been slow, failing, or cut off from the active, or that its fill hangs.
+// The plan keeps such a node, so that its peers go on watching it, and it gets its copies back when it recovers.
+func (d *draft) needsStandIn(p record.PartitionID, e *partmap.Entry, id partmap.NodeID) bool {
+	s := d.state(id)
+	slow := d.outlastsGrace(s.slowSince) || s.slowSince != 0 && s.overdue
+	longCut := d.outlastsGrace(s.cutSince) || s.unreliable || d.state(e.Active.Node).unreliable
+	return slow || d.longFlapping(s) || slices.Contains(d.hung[p].nodes, id) || longCut && slices.Contains(s.cut, e.Active.Node)
+}
+
+// standIns counts the spares that a partition lacks for such nodes. A drained member is none, since it must go.
 func (d *draft) standIns(p record.PartitionID, e *partmap.Entry) (lacking int) {
 	for _, id := range d.m.Plan[p] {
-		s := d.state(id)
-		slow := d.outlastsGrace(s.slowSince) || s.slowSince != 0 && s.overdue
-		longCut := d.outlastsGrace(s.cutSince) || s.unreliable || d.state(e.Active.Node).unreliable
-		if slow || d.longFlapping(s) || slices.Contains(d.hung[p].nodes, id) || longCut && slices.Contains(s.cut, e.Active.Node) {
+		if d.needsStandIn(p, e, id) {
 			lacking++
 		}
 	}
 	for _, m := range e.Set {
-		if !slices.Contains(d.m.Plan[p], m.Node) {
+		if !slices.Contains(d.m.Plan[p], m.Node) && !d.isDrained(m) {
 			lacking--
 		}
 	}
