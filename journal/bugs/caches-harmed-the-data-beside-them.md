@@ -24,4 +24,3 @@
 
 - A cache does not shrink for its own new copy, so it stays a copy short if every other node has less room than it takes. Its active would have to be told a size, which needs a field in the map, and so a format level.
 - Writes that outrun one core's evictions are still refused. To make them wait needs a new kind of shortage between nodes.
-- A node that returns has its caches at their old size until they catch up, and its other fills do not wait for that. This was read, and not run.

@@ -95,6 +95,11 @@ func (m *Map) Database(database int) Database {
 	return m.Databases[database]
 }
 
+// IsCache reports whether a partition's database evicts.
+func (m *Map) IsCache(p record.PartitionID) bool {
+	return m.Database(m.DatabaseOf(p)).Evicts != eviction.None
+}
+
 // HasCaches reports whether any database evicts.
 func (m *Map) HasCaches() bool {
 	return slices.ContainsFunc(m.Databases, func(d Database) bool { return d.Evicts != eviction.None })

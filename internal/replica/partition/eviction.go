@@ -115,6 +115,21 @@ func (t *Table) EvictableKeys(m *partmap.Map) (keys int) {
 	return keys
 }
 
+// OldCaches reports whether this node has a cache that is still to be loaded, and one with keys that is not in its set.
+func (t *Table) OldCaches(m *partmap.Map) (loading, behind bool) {
+	for database := 1; database < len(m.Databases); database++ {
+		if p := m.PartitionOfDatabase(database); m.IsCache(p) {
+			loading, behind = loading || t.Peek(p).Loading(), behind || t.Peek(p).IsOldCache(m)
+		}
+	}
+	return loading, behind
+}
+
+// IsOldCache reports that the copy has a cache's keys, but hears of no evictions until it has caught up.
+func (c *Copy) IsOldCache(m *partmap.Map) bool {
+	return m.IsCache(c.id) && !slices.Contains(m.Entries[c.id].Set, c.env.Self) && c.evictableKeys(eviction.AllKeysLRU) > 0
+}
+
 func (c *Copy) evictableKeys(policy eviction.Policy) int {
 	c.lock()
 	defer c.unlock()

@@ -29,6 +29,8 @@ const (
 type job struct {
 	intake *partition.Intake
 	kind   partition.Kind // Fill or Refill
+	// makesRoom says that other fills may be waiting for this one (room.go).
+	makesRoom bool
 }
 
 // source is the work that waits for one node. Links.mu guards it.
@@ -53,6 +55,7 @@ func (ls *Links) fill(j job) {
 		return
 	}
 	ls.abandonRefills(func(r *refill) bool { return r.first.Copy() == j.intake.Copy() })
+	j.makesRoom = j.intake.Copy().IsOldCache(ls.Map())
 	ls.enqueue(j.intake.Active().Node, ls.classOf(j), func(s *source) { s.fills = append(s.fills, j) })
 }
 
@@ -106,8 +109,8 @@ func (ls *Links) mayFill(s *source, class scheduler.Class) bool {
 
 func (ls *Links) classOf(j job) scheduler.Class {
 	m, p := ls.Map(), j.intake.Copy().ID()
-	if m.Entries[p].Epoch < j.intake.Epoch() {
-		return scheduler.Urgent // this node's map is too old to tell
+	if j.makesRoom || m.Entries[p].Epoch < j.intake.Epoch() { // or this node's map is too old to tell
+		return scheduler.Urgent
 	}
 	return classOf(m, p, ls.Endpoint.Member)
 }
@@ -256,7 +259,7 @@ func (f *filler) fetchRecords(to *partition.Intake, q *bulkRequest) (more bool, 
 		for (f.Keeper.Journal.Backlog() > f.mostBacklog() || f.Keeper.Overrun()) && !f.stopped.Load() {
 			f.host.Sleep(time.Millisecond)
 		}
-		f.awaitRoom()
+		f.awaitRoom(q.Partition)
 		f.scheduler.Run(h.Advice.heed(f.scheduler), func(j *scheduler.Job) {
 			err = to.Fill(&s)
 			j.Step(len(s.Run))

@@ -96,7 +96,7 @@ func (f *filler) fetchSnapshot(r *refill, q bulkRequest) (*partition.Intake, err
 	swap := r.first.NewRefill(base)
 	in := f.Keeper.Install(swap)
 	defer in.Discard()
-	in.AwaitRoom = f.awaitRoom
+	in.AwaitRoom = func() { f.awaitRoom(q.Partition) }
 	class := scheduler.Urgent
 	for {
 		frame, err := f.conn.Receive()
@@ -107,7 +107,7 @@ func (f *filler) fetchSnapshot(r *refill, q bulkRequest) (*partition.Intake, err
 			break
 		}
 		block := frame[len(advice{}):]
-		f.awaitRoom()
+		in.AwaitRoom()
 		f.noteInflow()
 		class = advice(frame).heed(f.scheduler)
 		f.scheduler.Run(class, func(j *scheduler.Job) {
