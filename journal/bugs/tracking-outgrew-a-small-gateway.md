@@ -16,4 +16,4 @@ A Go map never shrinks, so each reader, table and index would have kept the memo
 
 **Cost.** In 256 MiB a gateway tracks about 45,000 keys in all. A key that several workers have read still counts on each, since each holds it.
 
-**What is left.** Prefixes have only the limits of patterns. Those, like subscriptions, are for each user and worker, and do not shrink with the gateway's memory.
+**What was left,** prefixes and subscriptions, [now has a budget too](subscriptions-outgrew-a-small-gateway.md).

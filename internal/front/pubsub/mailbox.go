@@ -1,6 +1,7 @@
 package pubsub
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -17,10 +18,16 @@ const (
 )
 
 // Office counts the memory in the mailboxes of a process. A push is counted once, however many hold it.
-type Office struct{ bytes atomic.Int64 }
+type Office struct {
+	// Limit, unless it is 0, makes the office full sooner.
+	Limit int64
+	bytes atomic.Int64
+}
 
 // Bytes is the memory of the pushes that are waiting.
 func (o *Office) Bytes() int64 { return o.bytes.Load() }
+
+func (o *Office) full() bool { return o.Bytes() > min(cmp.Or(o.Limit, maxOfficeBytes), maxOfficeBytes) }
 
 // Push is bytes for some connections. They never change once it is in a mailbox.
 type Push struct {
@@ -62,7 +69,7 @@ func (o *Office) NewMailbox(w loop.Waker) *Mailbox { return &Mailbox{office: o, 
 // Full reports whether the connection is too far behind to be given another message.
 func (b *Mailbox) Full() bool {
 	bytes := b.bytes.Load()
-	return bytes > maxBacklogBytes || bytes > smallBytes && b.office.Bytes() > maxOfficeBytes
+	return bytes > maxBacklogBytes || bytes > smallBytes && b.office.full()
 }
 
 // Empty reports whether the connection has taken every push.

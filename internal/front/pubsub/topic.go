@@ -18,6 +18,7 @@ import (
 	"cmp"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/front/auth"
@@ -126,33 +127,49 @@ func (t Topic) searchWeight() int {
 	return t.weight()
 }
 
+// Budget is the memory for the topics of all a gateway's listeners. It is safe for concurrent use.
+type Budget struct {
+	Limit int64
+	used  atomic.Int64
+}
+
 // Quota counts the topics of one listener.
-type Quota struct{ patterns, bytes int }
+type Quota struct {
+	Shared          *Budget // or nil
+	patterns, bytes int
+}
 
 // ErrTextQuota is the error for topics that do not fit.
-const ErrTextQuota = "ERR too many topics: a user's subscriptions on one worker have at most 256 MiB and 4,096 patterns, counting one more for each 64 bytes of a pattern"
+const ErrTextQuota = "ERR too many topics: a user's subscriptions on one worker have at most 256 MiB and 4,096 patterns, counting one more for each 64 bytes of a pattern, " +
+	"and all of a gateway's at most as much as its buffer-limit"
 
 // Charge counts a topic in or out, by 1 or -1. It reports false, and counts nothing, if that does not fit.
 func (q *Quota) Charge(t Topic, by int) bool {
-	const maxPatterns, entryBytes = 4096, 256
-	next := Quota{q.patterns, q.bytes + by*(entryBytes+len(t.Name))}
+	const entryBytes = 256
+	patterns := 0
 	if t.Kind == Pattern {
-		next.patterns += by * t.weight()
+		patterns = t.weight()
 	}
-	if next.patterns > maxPatterns || next.bytes > MaxTopicBytes {
-		return false
-	}
-	*q = next
-	return true
+	return q.charge(by*patterns, by*(entryBytes+len(t.Name)))
 }
 
 // ChargeMember is Charge for one subscriber's part in a topic.
 func (q *Quota) ChargeMember(by int) bool {
 	const memberBytes = 128
-	if q.bytes+by*memberBytes > MaxTopicBytes {
+	return q.charge(0, by*memberBytes)
+}
+
+func (q *Quota) charge(patterns, bytes int) bool {
+	const maxPatterns = 4096
+	next := Quota{q.Shared, q.patterns + patterns, q.bytes + bytes}
+	if next.patterns > maxPatterns || next.bytes > MaxTopicBytes {
 		return false
 	}
-	q.bytes += by * memberBytes
+	if b, more := q.Shared, int64(next.Bytes()-q.Bytes()); b != nil && b.used.Add(more) > b.Limit && more > 0 {
+		b.used.Add(-more)
+		return false
+	}
+	*q = next
 	return true
 }
 

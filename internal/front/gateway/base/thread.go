@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 )
@@ -20,6 +21,8 @@ type Process struct {
 	Crew *loop.Crew
 	pace pace
 
+	Topics pubsub.Budget // for subscriptions, and for what clients track
+
 	LinksUp   atomic.Int64
 	Departing atomic.Int64 // accounts whose nodes may not know yet that a subscriber has moved
 
@@ -29,7 +32,7 @@ type Process struct {
 // NewProcess fills in the defaults of the settings.
 func NewProcess(h host.Host, cfg Config, inNode bool) *Process {
 	cfg.fillDefaults()
-	return &Process{Config: cfg, Host: h, InNode: inNode, Crew: loop.NewCrew(h), pace: pace{demands: map[*Thread]demand{}}}
+	return &Process{Config: cfg, Host: h, InNode: inNode, Crew: loop.NewCrew(h), Topics: pubsub.Budget{Limit: cfg.BufferBytes}, pace: pace{demands: map[*Thread]demand{}}}
 }
 
 // Thread is what the parts of one worker share: its event loop, its clock and its counts.

@@ -54,7 +54,7 @@ type Hall struct {
 func NewHall(p *base.Process, scripts *script.Cache, seats int) *Hall {
 	g := &Hall{Process: p, Scripts: scripts, uploads: allowance.New(p.Config.BufferBytes)}
 	g.Roster.SetLimit(seats)
-	g.budget.limit = p.Config.BufferBytes
+	g.budget.limit, g.Office.Limit = p.Config.BufferBytes, p.Config.BufferBytes
 	g.tracked = tracking.NewRoom(g.budget.trackingRoom)
 	g.Cluster.Start(p.Config.Nodes, p.Config.Peers, p.Config.Cluster)
 	g.plainPort, g.clusterPort = newPlainPort(g), newClusterPort(g)

@@ -30,7 +30,7 @@ const (
 	// resumePoll is how often a client that has moved looks whether its tracking can go on.
 	resumePoll = 5 * time.Millisecond
 
-	errPrefixQuota = "ERR the prefixes cannot be tracked: the nodes do not let the user read, or it has over 4,096 prefixes and patterns on this worker"
+	errPrefixQuota = "ERR the prefixes cannot be tracked: the nodes do not let the user read, it has over 4,096 prefixes and patterns on this worker, or the gateway has too many subscriptions"
 )
 
 // tracker is that of a client which may have cached something, or is the target of a REDIRECT. OPTIN alone makes none, so

@@ -89,7 +89,7 @@ func listening(a *link.Nodes) *listener {
 	l, made := a.Listener.(*listener)
 	if !made {
 		l = &listener{nodes: a, wide: map[pubsub.Topic]bool{}, untold: map[pubsub.Topic]bool{}, feeds: make([]feed, len(a.Actives))}
-		l.name = strconv.FormatUint(a.Host.Random(), 16)
+		l.name, l.quota.Shared = strconv.FormatUint(a.Host.Random(), 16), &a.Topics
 		l.task, l.matcher = a.NewTask(l.run), a.NewTask(l.catchUp)
 		a.Listener = l
 	}
