@@ -11,7 +11,7 @@ import (
 )
 
 // A write's reply waits until the gateway's other connections have their invalidations (tracking/written.go). It waits in
-// the output, as for a slow socket, so that trails and deadlines need to know nothing of it.
+// the output, as for a slow socket, so that trails need to know nothing of it.
 
 // telling is such a wait, which holds back the output from some place on.
 type telling struct {
@@ -37,6 +37,9 @@ func (c *client) tellReaders(r *queue.Request) {
 		return
 	}
 	t := &telling{start: c.sentBytes + int64(c.out.Unsent()), until: w.Now.Add(tracking.WaitTime)}
+	if c.head != nil { // whose reply it holds back too
+		t.until = min(t.until, c.HeadDue())
+	}
 	q := r.LastQueue()
 	t.Database, t.Keys, t.Then = q.Account.Nodes.Settings.DatabaseOf(record.PartitionID(q.Partition)), keys, c.task.Post
 	if c.tracker != nil {
