@@ -19,6 +19,14 @@ To repeat it, add a number from the environment to the seed of `dice` and to `se
 | `TestManyGatewaysMakeRoomForDisksThatStaySlow` | 12 of 48 | A link that had been told of quick saves kept its least credit for 570 ms, until its next report. | None to the test. A link with waiting clients and no answer since its last report sends another after 75 ms. | 1 of 144 |
 | `TestAVoterThatMissedTheirEntriesLearnsTheFloors` | 1 of 48 | Its last read met a handover. | It lets the cluster settle first. | 0 of 24 |
 
-The restarts' last failure was 0.6 ms over the limit. `TestABareWriteBehindACommandThatMetAnOutageHasTimeToRun` fails under 2 seeds of 100, and was not traced. Nor was one failure in 14 seeds of `TestALinkThatSuddenlySlowsLeavesNoWriteInDoubt`, at 08f576eb.
+Four were run again after v0.5.0:
+
+| Test | Seeds that failed | Cause |
+|---|--:|---|
+| `TestABareWriteBehindACommandThatMetAnOutageHasTimeToRun` | 0 of 400, and 5 of 400 at v0.5.0 | There the `DEL` was refused. It has passed since [deadlines](../deadlines.md) were rewritten, but we did not bisect. |
+| `TestALinkThatSuddenlySlowsLeavesNoWriteInDoubt` | 0 of 70 | Its one failure in 14, at 08f576eb, was not seen again. |
+| `TestManyGatewaysMakeRoomForDisksThatStaySlow` | 1 of 300 | Sixteen gateways start cold on saves of 100 ms, and serve a third of the load in the first 0.75 s. The oldest commands then wait over 0.8 s, and two were refused as overloaded. |
+| `TestRestartsOfAllDoNotAddUpInALifetime` | 1 of 48 | The test counted as life the 12 ms for which a reply was on its way. It now reads again after a slow trip. |
+| The same, with that change | 2 of 61 | In the one that was traced, a restart left two clocks about 12 ms apart, and so [out of step](../../docs/promises.md#p6-commands-are-linearizable). The next takeover then allowed 120 ms for a pause, on top of the 240 that it carried, and the life grew by 378 ms. To cap that allowance, or to count such clocks as in step, would end holds early instead, so nothing was changed. |
 
 In the last failure of the open loans, all 20 `COPY`s got `OOM` with room for 4. Probably the loans' own reservations had filled a node that is also the home's replica, so the home refused them. That was not traced.

@@ -35,8 +35,13 @@ func (c *cluster) setRates(rate float64) {
 // lifeLostIn returns how much of a key's life an event on partition 0 takes, beyond the time that passes.
 func (c *cluster) lifeLostIn(event func()) time.Duration {
 	left := func() time.Duration {
-		n, _ := strconv.Atoi(strings.TrimPrefix(c.askActive(":", "PTTL hold"), ":"))
-		return time.Duration(n)*ms + c.world.Now()
+		for tries := 1; ; tries++ { // since the time that a reply is on its way would count as life
+			asked := c.world.Now()
+			n, _ := strconv.Atoi(strings.TrimPrefix(c.askActive(":", "PTTL hold"), ":"))
+			if c.world.Now()-asked < 2*ms || tries == 5 {
+				return time.Duration(n)*ms + c.world.Now()
+			}
+		}
 	}
 	c.askActive("+OK", "SET hold ann EX 600")
 	c.expect(c.pass(time.Second)) // in which a time that went back to the last record's would show
