@@ -34,7 +34,7 @@ So one in 1,600 failed, and no kind more than twice. Four were the system's, and
 
 At b82b4d3a, 10,720 seeds ran: 860 each of `cluster`, `gateway` and `transactions`, and 740 each of the other eleven families. Two failed, both on `P8 prompt`, and neither lost data or gave a wrong answer. On the commits since a20a9edf, 11,120 more had passed in the same search, and one elsewhere [failed](bugs/closed-links-made-a-crowd.md) and was fixed.
 
-Both are open, and are traced only this far:
+Both were the checker's, and both of its rules are mended:
 
-- **`queues` 50000482.** An `XREADGROUP … BLOCK 50` got its entry 0.51 s after its own timeout, with a gateway's timeout of 0.2 s. The cluster, at level 4, needed all three copies, and one had been down for 0.42 s when the command came. It was answered 17 ms after partition 0 served again. So it looks like [a pop that was sent into a known outage](bugs/pop-sent-into-an-outage.md). We did not find which rule let it through.
-- **`sweeps` 50000451.** A `GET` got `UNAVAILABLE` after 0.76 s, with a timeout of 0.7. Its gateway was cut off from one node, another was dead, and the third was paused. That is within the extra tenth that some commands get. We did not find out whether this one was owed it, so the fault may be the checker's.
+- **`queues` 50000482.** An `XREADGROUP … BLOCK 50` got its entry 0.51 s after its own timeout, with a gateway's timeout of 0.2 s. The checker took it to have been sent into a known outage, since no fault had ended. But a restarting node serves each partition once it has loaded that, and the pop's had come back. It was answered 17 ms after another partition returned, which probably had its key on loan. A change of the partition's roles now counts as a chance to send it.
+- **`sweeps` 50000451.** A `GET` got `UNAVAILABLE` after 0.76 s, with a timeout of 0.7. It had waited for a bundle in doubt, and so was owed a tenth more. The checker had put that doubt only on the partition of the bundle's write, and not on those of its read. With that changed, the seed passes at b82b4d3a.

@@ -12,7 +12,7 @@
 |---|---|
 | `UNKNOWN`, by any fault in the last 5 s; `UNAVAILABLE`, always | Either needs an outage of the call's partitions, for half its wait and at its end. For one amid transactions or messages, any part of the wait will do. |
 | A refusal at once, by a timeout on any partition since the last calm | One on its own partition, in the same outage, which must be a timeout old |
-| A pipeline's lateness, by any success in it | Each wait that ends in a failure counts, and each half timeout in which the active was down. A success behind it excuses only while a fault may have slowed that. |
+| A pipeline's lateness, by any success in it | Each wait that ends in a failure counts, and each half timeout in which the active was down. Successes behind it excuse a quarter of a timeout in all, and any time in which a fault may have slowed them. |
 | A tenth more for each crossing that writes | Only if another crossing had one of its partitions |
 | Any hang of a sweep of over 32 partitions | A timeout for each 32 |
 | A late pop, or a reordered expiry, by any slow or full disk | One that holds its partition |
@@ -21,12 +21,13 @@
 | Everything before a loss, in all partitions | The record up to the disaster is judged by itself, and partitions that were not forced are judged throughout. |
 | After a loss: two branches in an epoch, a rollback, lost history, an early or a pop's `UNKNOWN`, a dropped subscriber, an expiry heard twice, too high a count | Only where the call, branch or subscription spans it |
 
-**Tests.** `excuses_test.go` has 32 pairs of records, which differ only in the excuse's cause, and `TestASweepOfManyPartitionsHasATimeoutForEach32`. The old checker passed the wrong one of 31 pairs.
+**Tests.** `excuses_test.go` has 34 pairs of records, which differ only in the excuse's cause, and `TestASweepOfManyPartitionsHasATimeoutForEach32`. The old checker passed the wrong one of 31 pairs. The other three are [cases in which it was too strict](../fresh-seeds.md#ten-thousand-on-one-commit), and the first below.
 
 **What the seeds showed.**
 
-- **One rule was too strict, and had been before** (`queues` 200008 at 83948eb8). A transaction spent a whole timeout on a hidden fault and its rivals, and succeeded. The write behind it was refused unsent, as P8 says. It is now excused if the fault and the rivals account for its own wait. This is the 32nd pair.
+- **One rule was too strict, and had been before** (`queues` 200008 at 83948eb8). A transaction spent a whole timeout on a hidden fault and its rivals, and succeeded. The write behind it was refused unsent, as P8 says. It is now excused if the fault and the rivals account for its own wait.
 - **An outage outlasts its faults.** In 398 runs, the last failure came at most 1.9 s after them, but for nodes that had moved or been emptied. Those took up to 4 s, since they listen for a second and may then wait 3 s for a request. The simulator records that as part of the fault, as it does a world that it overloads on purpose.
+- **Successes take time.** We first gave them none unless there was a fault, and one busy world in about 2,700 then failed.
 - No narrowed rule has shown a bug of the product.
 
 **What is left.**

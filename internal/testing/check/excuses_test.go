@@ -95,7 +95,10 @@ func TestOnlyAFaultOfItsOwnPartitionExcusesAFailure(t *testing.T) {
 func TestOnlyItsOwnCauseExcusesALateAnswer(t *testing.T) {
 	failure := func(took int64) check.Event { return alone(1, 9000, took, "GET a", unanswered) }
 	success := func(took int64) check.Event { return alone(1, 9000, took, "GET b", nil) }
-	alternating := events{aIsOut, failure(1000), success(1000), failure(1100), success(1100), failure(1200), success(1200)}
+	alternating := events{aIsOut}
+	for took := int64(1000); took <= 1500; took += 100 {
+		alternating = append(alternating, failure(took), success(took))
+	}
 	twoDowns := func(note string) events {
 		return events{faultOf("a:1", note, 9000, 9900), faultOf("b:1", note, 9900, 10800)}
 	}
@@ -113,8 +116,15 @@ func TestOnlyItsOwnCauseExcusesALateAnswer(t *testing.T) {
 		"a pipeline outwaits two outages": {events{alone(1, 9000, 900, "GET a", nil), success(1800)}, twoDowns(check.SlowDisk), twoDowns(check.Down), check.RulePrompt},
 		"a crossing waits for its keys":   {events{aIsOut, writer}, events{across(2, 9000, 50, "GET a, GET b", []any{nil, nil})}, nil, check.RulePrompt},
 		"a pop meets a slow disk":         {sentIntoOutage, events{faultOf("a:1", check.SlowDisk, 4000, 20000)}, events{faultOf("b:1", check.SlowDisk, 4000, 20000)}, check.RulePrompt},
-		"a pop meets a full disk":         {refusedPop, events{faultOf("a:1", check.FullDisk, 9500, 10100)}, events{faultOf("b:1", check.FullDisk, 9500, 10100)}, check.RulePrompt},
-		"rivals and a hidden fault":       {outwaited, events{hidden}, events{faultOf("spare:1", "", 9300, 9800)}, check.RuleAnswered},
+		"its partition is back meanwhile": {
+			sentIntoOutage, events{{Kind: check.KindPlacement, Source: "x", Partitions: []int{1}, Node: "a:1", Nodes: []string{"a:1"}, Sent: 9500e6}}, nil, check.RulePrompt,
+		},
+		"a read waits for a bundle in doubt": {
+			events{aIsOut, bIsOut, alone(1, 5000, 1000, "EXISTS a {b}x", unanswered)},
+			events{alone(1, 5000, 1000, "INCR b", inDoubt), failure(1100)}, events{alone(1, 7000, 1000, "INCR b", inDoubt), failure(1100)}, check.RulePrompt,
+		},
+		"a pop meets a full disk":   {refusedPop, events{faultOf("a:1", check.FullDisk, 9500, 10100)}, events{faultOf("b:1", check.FullDisk, 9500, 10100)}, check.RulePrompt},
+		"rivals and a hidden fault": {outwaited, events{hidden}, events{faultOf("spare:1", "", 9300, 9800)}, check.RuleAnswered},
 		"it is refused behind a success": {
 			events{calm, outwaited[1], across(1, 9000, 950, "DEL a, GET b", []any{int64(0), nil}), behind(9000, 950)[0]}, events{hidden}, nil, check.RuleAnswered,
 		},

@@ -17,7 +17,7 @@ func (k *checker) mayBeLate(pop *call, start, until, allowed int64) bool {
 }
 
 // mayHaveGoneOut reports whether a pop's partition can have gone out after the pop's turn had come, and by some time.
-// That takes a fault. If it was out already, and so the same gateway refused a write, it takes a change of faults,
+// That takes a fault. If it was out already, and so the same gateway refused a write, it takes a change of faults or roles,
 // or a slow disk, with which the partition comes back at each sync.
 // That write must be older than the pop's earliest start: it waits for earlier pops, but not for other calls.
 func (k *checker) mayHaveGoneOut(pop *call, start, until, by int64) bool {
@@ -31,7 +31,7 @@ func (k *checker) mayHaveGoneOut(pop *call, start, until, by int64) bool {
 		}
 		changes := func(f *call) bool { return c.sent <= f.sent && f.sent <= by || c.sent <= f.got && f.got <= by }
 		slows := func(f *call) bool { return f.Note == SlowDisk && f.span().meets(span{c.sent, by}) }
-		return !k.awaitedARead(c, pop) && !slices.ContainsFunc(k.faults.spans, changes) && !slices.ContainsFunc(k.faultsOn(route{pop.Node, pop.Needs[0]}), slows)
+		return !k.awaitedARead(c, pop) && !k.layout.changes(pop.Needs[0], span{c.sent, by}) && !slices.ContainsFunc(k.faults.spans, changes) && !slices.ContainsFunc(k.faultsOn(route{pop.Node, pop.Needs[0]}), slows)
 	})
 }
 

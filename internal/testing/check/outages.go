@@ -51,6 +51,11 @@ func (l *layout) during(s span, partition int, is func(placement *call) bool) (p
 	return parts
 }
 
+// changes reports whether a partition's roles did in a span.
+func (l *layout) changes(partition int, s span) bool {
+	return slices.ContainsFunc(l.placements[partition], func(placement *call) bool { return s.meets(span{placement.sent, placement.sent}) })
+}
+
 // struck returns the parts of a fault in which it was on a partition's nodes, or on a gateway's way to them.
 func (l *layout) struck(f *call, r route) []span {
 	nodes := f.Nodes
@@ -92,8 +97,7 @@ func (k *checker) outagesOf(r route) spans {
 	}
 	out := union(struck)
 	for _, s := range k.withoutController(r.gateway) {
-		changes := slices.ContainsFunc(k.layout.placements[r.partition], func(placement *call) bool { return s.meets(span{placement.sent, placement.sent}) })
-		if met := out.within(s); changes {
+		if met := out.within(s); k.layout.changes(r.partition, s) {
 			out = union(append(out, s))
 		} else if met != nil {
 			out = union(append(out, span{met[0].from, s.to}))

@@ -53,9 +53,14 @@ func (k *checker) judgeLine(l *line, before int64) {
 		if c.Got-c.Sent <= timeout || c.Sent >= c.Turn.Ended || c.Idle || c.Broken != "" || !k.report.Timed || k.faults.touched(c.Node, c.Turn.Began, c.got) {
 			continue
 		}
-		var unserved, blocked int64
+		var unserved, blocked, work int64
 		for _, other := range l.calls {
-			blocked += blocksFor(other) * count(other.span().meets(c.span()))
+			if !other.span().meets(c.span()) {
+				continue
+			}
+			if blocked += blocksFor(other); !failed(other) { // it may have been served while an earlier one waited
+				work = max(int64(k.SlowestWrite), timeout/4)
+			}
 		}
 		grace := timeout / 10
 		for i, head := range l.calls[:l.judged+1] {
@@ -70,7 +75,7 @@ func (k *checker) judgeLine(l *line, before int64) {
 				grace = max(grace, timeout/3)
 			}
 		}
-		if allowed := timeout + grace + blocked; unserved > allowed+tripTime+int64(k.ClockDrift*float64(c.Got-c.Sent))+k.stalledFor(c) {
+		if allowed := timeout + grace + blocked + work; unserved > allowed+tripTime+int64(k.ClockDrift*float64(c.Got-c.Sent))+k.stalledFor(c) {
 			k.violate(RulePrompt, "a gateway with a timeout of %v took %v, and for %v of that it served the connection nothing",
 				time.Duration(timeout), time.Duration(c.Got-c.Sent), time.Duration(unserved)).by(c)
 		}
@@ -92,7 +97,7 @@ func (k *checker) unserved(wait span, calls []*call) int64 {
 			return 0
 		}
 	}
-	// Those behind it may have run meanwhile. That takes no time to speak of, unless a fault slows them.
+	// Those behind it may have run meanwhile. A fault may have made that take long.
 	for _, c := range calls[1:] {
 		if !failed(c) && c.Sent < wait.to {
 			idle = idle.without(k.outagesFor(c, c.Needs).without(k.downTimes(c)).within(span{c.Sent, wait.to}))
