@@ -76,6 +76,7 @@ type checker struct {
 	losses     []*call
 	gateways   gateways
 	sweeps     sweepFacts
+	caches     caches
 	crossings  crossings
 	senders    map[connID]*sender
 	opened     map[connID]map[int]bool // the partitions for which each connection has asked
@@ -145,6 +146,7 @@ func newChecker(options Options, store shelves) *checker {
 		Options: options, shelves: store, recalls: map[int][]*Event{}, margins: map[string]int64{},
 		senders: map[connID]*sender{}, opened: map[connID]map[int]bool{}, partitions: map[int]bool{}, marked: map[string]markWriter{},
 		layout:   layout{placements: map[int][]*call{}, outages: map[route]spans{}, ties: map[int][]tie{}},
+		caches:   caches{reads: map[string][]*call{}},
 		gateways: newGateways(), crossings: newCrossings(),
 		sweeps: sweepFacts{named: map[string]int64{}, counted: map[string]*call{}},
 	}
@@ -164,6 +166,7 @@ func (k *checker) judge(s *survey) Report {
 	k.checkTrims()
 	k.checkSweeps()
 	k.checkMessages()
+	k.checkCaches()
 	for c := range k.shelves.all(shelf{topic: ofGateways}) {
 		k.checkRelayed(c)
 	}

@@ -57,6 +57,10 @@ const (
 	// KindReceipts has a Reply that lists the marks of the publishing transactions that were saved. Their keys had expired by Got.
 	// Their messages had to be published by then too.
 	KindReceipts Kind = "receipts"
+	// KindCache says that Database evicts. Its calls are a SET of each key, and GETs.
+	KindCache Kind = "cache"
+	// KindCached is a GET with tracking, which is in the record as a call too. Its client kept the reply until Ended.
+	KindCached Kind = "cached"
 	// KindStuck says that a healed cluster did not do what Note says.
 	KindStuck Kind = "stuck"
 	// KindFinished says that a workload read back its keys and drained its streams.
@@ -107,6 +111,7 @@ type Event struct {
 	Timeout     time.Duration `json:"timeout,omitempty"`
 	Nodes       []string      `json:"nodes,omitempty"`
 	Link        []string      `json:"link,omitempty"` // a gateway and a node
+	Database    int           `json:"database,omitempty"`
 	Partitions  []int         `json:"partitions,omitempty"`
 	Note        string        `json:"note,omitempty"`
 	Trim        *Trim         `json:"trim,omitempty"`

@@ -44,6 +44,8 @@ const (
 	RuleWhole        Rule = "P10 whole"        // a transaction across slots takes effect in all of them or in none
 	RuleSerial       Rule = "P10 serial"       // one order of all calls, on all keys, gives their replies and streams
 	RuleParts        Rule = "P10 parts"        // streams name its parts, and all its partitions
+	RuleStale        Rule = "stale cache"      // a value that a client keeps is invalidated in time
+	RuleEvicted      Rule = "eviction"         // an evicted key stays away, and a cache leaves the other databases room
 	RuleReply        Rule = "malformed reply"  // replies have their documented form
 	RuleRecord       Rule = "malformed record" // the record can be judged
 	RuleTimeout      Rule = "checker timeout"  // a search that does not end proves nothing
@@ -108,6 +110,7 @@ type Report struct {
 	Relayed, Calm, Sweeps                      int // calls through a gateway, those of them that had to succeed, and whole sweeps
 	Unknown                                    int // answers of gateways, each of which needs a cause
 	Outwaited                                  int // transactions that were refused in a calm, and that a fault and their rivals excuse
+	Cached, Evicted                            int // values that clients kept, and keys that were seen to be evicted
 	Flushes                                    int
 	Crossings                                  int // atomic calls across slots
 	Groups, Streams, Ends, Rollbacks, Branches int
@@ -142,6 +145,9 @@ func (r Report) String() string {
 	}
 	if r.Flushes > 0 {
 		fmt.Fprintf(&b, "flushes: %d\n", r.Flushes)
+	}
+	if r.Cached+r.Evicted > 0 {
+		fmt.Fprintf(&b, "caches: %d values kept by clients, and %d keys seen to be evicted\n", r.Cached, r.Evicted)
 	}
 	if r.Subscriptions > 0 {
 		fmt.Fprintf(&b, "messages: %d heard by %d subscriptions, of which %d were cut short\n", r.Heard, r.Subscriptions, r.Dropped)

@@ -20,6 +20,7 @@ const (
 	ofGateways               // the calls through them, but for blocking pops
 	ofSweeps
 	ofMessages
+	ofCaches
 )
 
 // shelves keep calls until their turn. A call must not change once it has been put.

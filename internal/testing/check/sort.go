@@ -5,7 +5,13 @@ import "slices"
 // sort is given each call in the record's order. It notes the little that other partitions' rules need of the call,
 // and puts it on the shelves where it is judged.
 func (k *checker) sort(c *call) {
-	if c = k.timed(c); c.Kind != KindCall {
+	if c = k.timed(c); c.Kind == KindCached {
+		if c.Turn.Began = c.Sent; c.hasCommands() && len(c.args()) == 2 {
+			k.shelves.put(shelf{topic: ofCaches}, c)
+		}
+		return
+	}
+	if c.Kind != KindCall {
 		if c.Turn.Began = c.Sent; c.Kind == KindPublish {
 			k.noteNeeds(c, k.partitionsOfMessage(c))
 		}
@@ -21,7 +27,14 @@ func (k *checker) sort(c *call) {
 	k.noteNamed(c)
 	k.noteTurn(c)
 	k.noteRun(c)
+	k.noteRead(c)
+	k.checkRoom(c)
 	switch {
+	case k.mayBeEvicted(c):
+		needs := []int{PartitionOf(Tag(c.args()[1]), k.count)}
+		k.noteNeeds(c, needs)
+		k.noteSilence(c, needs)
+		k.shelves.put(shelf{topic: ofCaches}, c)
 	case isStreamCall(c):
 		k.checkTimely(c)
 		k.sortStreamCall(c)

@@ -22,7 +22,7 @@ func (k *checker) read(s *survey, e *Event) {
 		s.sources = map[string]bool{}
 	}
 	s.sources[e.Source] = s.sources[e.Source] || e.Kind == KindCall
-	if !slices.Contains([]Kind{KindCall, KindPublish, KindSubscription, KindReceipts}, e.Kind) {
+	if !slices.Contains([]Kind{KindCall, KindPublish, KindSubscription, KindReceipts, KindCached}, e.Kind) {
 		s.setting = append(s.setting, c)
 		return
 	}
@@ -57,6 +57,8 @@ func (k *checker) learnSetting(s *survey) bool {
 			k.loadTrim(c)
 		case KindLoss:
 			k.losses = append(k.losses, c)
+		case KindCache:
+			k.caches.database = c.Database
 		case KindStuck:
 			k.violate(RuleProgress, "%s", c.Note)
 		case KindFinished:

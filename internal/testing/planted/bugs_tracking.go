@@ -2,10 +2,10 @@ package main
 
 const cachesUnderFaults = "front/gateway.TestEveryTrackedReadIsInvalidatedOrFlushed"
 
-// These bugs each leave a stale value in a client's cache. No family has such clients, so a seeded test of their own finds them.
+// These bugs each leave a stale value in a client's cache. A seeded test of their own finds them.
 var _ = area([]bug{
 	{
-		name: "invalidation-passes-its-reply", test: cachesUnderFaults, odds: unseen,
+		name: "invalidation-passes-its-reply", test: cachesUnderFaults, family: "caches", symptom: "stale cache",
 		edits: []edit{{"front/gateway/client/tracking.go", "if c.Touch(); c.tail == nil {", "if c.Touch(); true {"}},
 	},
 	{

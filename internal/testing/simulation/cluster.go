@@ -39,6 +39,7 @@ type shape struct {
 	zones            int
 	gateways         int
 	databases        int // in use, above 0
+	cache            cacheShape
 	gateway          gateway.Config
 	pipelines        workload.Pipelines
 	clientPause      time.Duration // in place of the workload's own, unless it is 0
@@ -151,7 +152,8 @@ func runCluster(r *run, shape shape, plot func(*cluster) error) error {
 		"subscriptions": report.Subscriptions, "subscriptions cut short": report.Dropped, "messages heard": report.Heard,
 		"transactions across slots": report.Crossings, "flushes": report.Flushes, "calls that a gateway left in doubt": report.Unknown,
 		"transactions refused in a calm, for a fault and rivals": report.Outwaited,
-		"groups that a hint put in order":                        report.Hinted,
+		"values cached": report.Cached, "keys evicted": report.Evicted,
+		"groups that a hint put in order": report.Hinted,
 	} {
 		r.counts[what] += n
 	}
@@ -165,7 +167,7 @@ func runCluster(r *run, shape shape, plot func(*cluster) error) error {
 func (c *cluster) startLoad() {
 	if c.load == nil {
 		config := workload.Small(c.addrs[:c.shape.Nodes])
-		config.Databases = c.shape.databases
+		config.Databases, config.Cache = c.shape.databases, c.shape.cache.database
 		config.Pause = cmp.Or(c.shape.clientPause, config.Pause)
 		config.Pause = pick(c.run, config.Pause, config.Pause, config.Pause/3)
 		config.Messages, config.Crossings, config.Sweeps = c.shape.messages, c.shape.crossings, c.shape.sweeps

@@ -301,7 +301,7 @@ func (c *cluster) operate(q admin.Request) {
 }
 
 func move(c *cluster, s *server) {
-	op, partitions := pick(c.run, admin.OpMove, admin.OpMove, admin.OpMove, admin.OpRebalance), workload.Config{Databases: c.shape.databases}.Partitions(c.shape.Partitions)
+	op, partitions := pick(c.run, admin.OpMove, admin.OpMove, admin.OpMove, admin.OpRebalance), workload.Config{Databases: c.shape.databases, Cache: c.shape.cache.database}.Partitions(c.shape.Partitions)
 	c.operate(admin.Request{Op: op, Node: s.Name(), Partition: pick(c.run, partitions...)})
 }
 

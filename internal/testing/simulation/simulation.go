@@ -6,6 +6,7 @@
 // Membership does the same for bad disks during changes of voters. Recovery takes the maps of too many voters, and
 // has an operator force votes and partitions. Leases cuts off actives that hold leases, under busy clients.
 // Refills stalls disks while spares are filled. Floors starts two nodes of a set on old disks, under a live controller. Pipelines keeps gateways' links busy with plain commands.
+// Caches has clients that keep what they read, and a database that evicts.
 //
 // A seed replays exactly in the same kind of build. Only builds that check locks preempt
 // threads between blocking calls, so search with -tags invariants.
@@ -39,6 +40,7 @@ const (
 	Queues       Family = "queues"
 	Sweeps       Family = "sweeps"
 	Databases    Family = "databases"
+	Caches       Family = "caches"
 	Leases       Family = "leases"
 	Refills      Family = "refills"
 	Recovery     Family = "recovery"
@@ -86,6 +88,8 @@ func Run(family Family, seed uint64, trace io.Writer) Result {
 		s := newShape(r).withLevel(seed).withOtherTiming(r).withGateways(r).withBeats(seed)
 		s.messages = true
 		err = runCluster(r, s, (*cluster).weatherStorm)
+	case Caches:
+		err = runCluster(r, newShape(r).withOtherTiming(r).withReads(seed).withLoads(seed).withGateways(r).withBeats(seed).forCaches(r), (*cluster).weatherStormWithACache)
 	case Leases:
 		err = runCluster(r, newShape(r).withLevel(seed).forLeases(r), (*cluster).weatherStorm)
 	case Refills:
@@ -99,7 +103,7 @@ func Run(family Family, seed uint64, trace io.Writer) Result {
 	case Membership:
 		err = runMembership(r)
 	default:
-		return Result{Err: fmt.Errorf("there is no family %q: choose %s, %s, %s, %s, %s, %s, %s, %s, %s, %s, %s, %s, %s or %s", family, Cluster, Gateway, Pipelines, Transactions, Queues, Sweeps, Messages, Databases, Leases, Refills, Recovery, Floors, Votes, Membership)}
+		return Result{Err: fmt.Errorf("there is no family %q: choose %s, %s, %s, %s, %s, %s, %s, %s, %s, %s, %s, %s, %s, %s or %s", family, Cluster, Gateway, Pipelines, Transactions, Queues, Sweeps, Messages, Databases, Caches, Leases, Refills, Recovery, Floors, Votes, Membership)}
 	}
 	r.counts["simulated seconds"] = int(r.world.Now().Seconds())
 	r.counts["events"] = int(r.world.Events())

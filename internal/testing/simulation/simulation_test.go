@@ -56,6 +56,10 @@ func TestSampleOfDatabases(t *testing.T) {
 	sample(t, Databases, 16, "databases used", "epochs: failover", "epochs: handover", "epochs: recovery", "refills", "sweeps through a gateway")
 }
 
+func TestSampleOfCaches(t *testing.T) {
+	sample(t, Caches, 12, "values cached", "keys evicted", "caches with no size", "epochs: failover", "epochs: handover", "fault: gateway cut off")
+}
+
 func TestSampleOfGateway(t *testing.T) {
 	sample(t, Gateway, 24,
 		"fault: gateway killed", "fault: gateway paused", "fault: gateway cut off", "refills", "epochs: handover", "epochs: recovery",

@@ -32,6 +32,7 @@ type conn struct {
 	pending   []check.Event // sent and not yet answered
 	selects   []bool        // for each of those, that a SELECT went ahead of it
 	database  int
+	pushed    func(push) // nil unless it speaks RESP3
 }
 
 func (w *Workload) dial(who, addr string, timeout time.Duration) *conn {
@@ -69,13 +70,34 @@ func (c *conn) write(commands [][]string) {
 	}
 }
 
+// read returns the next reply, and hands on any pushes ahead of it.
 func (c *conn) read() any {
+	for {
+		value := c.readValue()
+		p, isPush := value.(push)
+		if !isPush || c.pushed == nil {
+			return value
+		}
+		c.pushed(p)
+	}
+}
+
+// readPush is for input that comes while no reply is due.
+func (c *conn) readPush() {
+	if p, isPush := c.readValue().(push); isPush {
+		c.pushed(p)
+	} else if c.err == nil {
+		c.w.record.Stuck(c.addr + " sent a reply to no command")
+	}
+}
+
+func (c *conn) readValue() any {
 	if c.err != nil {
 		return nil
 	}
 	reply, err := readReply(c.reader, 0)
 	if errors.Is(err, errMalformed) {
-		c.w.record.Stuck(c.addr + " sent a reply that is not RESP2")
+		c.w.record.Stuck(c.addr + " sent a malformed reply")
 	}
 	if err != nil {
 		c.fail(err)

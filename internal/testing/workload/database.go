@@ -27,6 +27,9 @@ func (c Config) Partitions(n int) (all []int) {
 	for _, database := range c.databases() {
 		all = append(all, n+database-1)
 	}
+	if c.Cache != 0 {
+		all = append(all, n+c.Cache-1)
+	}
 	return all
 }
 

@@ -19,6 +19,9 @@ const (
 
 var errMalformed = errors.New("malformed reply")
 
+// push is one of RESP3, of which only as much is read as a client that caches strings needs.
+type push []any
+
 func appendCommand(b []byte, args []string) []byte {
 	b = appendHeader(b, '*', len(args))
 	for _, arg := range args {
@@ -46,6 +49,8 @@ func readReply(r *bufio.Reader, depth int) (any, error) {
 		return nil, errMalformed
 	case kind == '+':
 		return line, nil
+	case kind == '_':
+		return nil, nil
 	case kind == '-':
 		if code, _, _ := strings.Cut(line, " "); code == "NOGROUP" || code == "BUSYGROUP" { // answers about a key, for the model to judge
 			return code, nil
@@ -68,7 +73,10 @@ func readReply(r *bufio.Reader, depth int) (any, error) {
 		if string(bulk[n:]) == "\r\n" {
 			return string(bulk[:n]), nil
 		}
-	case n >= 0 && kind == '*':
+	case n >= 0 && (kind == '*' || kind == '>' || kind == '%'):
+		if kind == '%' {
+			n *= 2
+		}
 		items := make([]any, 0, min(n, 64))
 		for range n {
 			item, err := readReply(r, depth+1)
@@ -76,6 +84,9 @@ func readReply(r *bufio.Reader, depth int) (any, error) {
 				return nil, err
 			}
 			items = append(items, item)
+		}
+		if kind == '>' {
+			return push(items), nil
 		}
 		return items, nil
 	}

@@ -72,6 +72,9 @@ type Config struct {
 	OlderGateways bool
 	// Messages adds publishers and subscribers, on the nodes and at each gateway.
 	Messages bool
+	// Cache, unless it is 0, is a database that evicts, and is not among Databases. Clients at each gateway fill it, and
+	// others keep what they read there and elsewhere. It needs format level 5.
+	Cache int
 
 	// Groups is how many hash tags are in use at once. Each keeps to one
 	// partition, and only those partitions are followed.
@@ -148,6 +151,7 @@ type Workload struct {
 	stopping           atomic.Bool // clients stop, and consumers give up their whims
 	abandoned          atomic.Bool // consumers stop, drained or not
 	messaging
+	caching
 
 	// layout is set once, by the first of the clients' threads.
 	layout
@@ -166,6 +170,9 @@ func Start(h Host, record *check.Recorder, config Config) *Workload {
 	for _, addr := range config.Gateways {
 		record.Add(check.Event{Kind: check.KindGateway, Sent: record.Now(), Node: addr, Timeout: config.GatewayTimeout})
 	}
+	if config.Cache != 0 {
+		record.Add(check.Event{Kind: check.KindCache, Sent: record.Now(), Database: config.Cache})
+	}
 	w.clients.start(func() {
 		if !w.learnLayout() {
 			return
@@ -180,6 +187,7 @@ func Start(h Host, record *check.Recorder, config Config) *Workload {
 		w.startGatewayClients()
 		w.startPipelines()
 		w.startMessaging()
+		w.startCaching()
 		for i, style := range config.Consumers {
 			w.startConsumer(fmt.Sprint(style, i), style)
 		}
