@@ -19,10 +19,9 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | A full disk or a limit on age trims those writes before they are listed | none | [In part](bugs/a-budget-trimmed-a-promotions-lost-writes.md); the rest is a choice |
 | One partition's outage stops a standby's mark | `one_partition_stops_a_standbys_mark.py` | [Argued](bugs/a-slow-node-aged-the-mark.md) |
 | A standby falls behind at half its link | `keepup/standby_falls_behind_at_half_its_link.py` | A trial patch reached 56% of the link, from 44% |
-| Later databases overfill a standby's node | none | [In part](bugs/a-new-standby-overfilled-its-nodes.md) |
 | Two old disks lose writes | `…TwoDisksFromAMomentAgo` | [Yes](bugs/limit-two-old-disks.md) |
 | Old disks under most voters, a lone node or a clone | `lone_voters_old_disk.py`, `clone_out_of_reach.py` | [Argued](bugs/limit-clones-and-lone-disks.md) |
-| A cut at a mark, or at damage on a full disk, sets nothing aside | none | [In part](bugs/salvage-erased-what-followed-the-damage.md) |
+| A cut at damage on a full disk sets nothing aside | none | [In part](bugs/salvage-erased-what-followed-the-damage.md) |
 | A recovery or promotion drops a message | `…ARecoveryDropsAMessage` | [Argued](bugs/recovered-home-dropped-waiting-mail.md) |
 | Keys expire early after a pause that stopped a clock | none | [In part](bugs/a-power-cut-after-a-pause-ended-holds-early.md) |
 | A jump of Redis's clock, or a policy that is changed back, goes unnoticed | none | [In part](bugs/moving-checked-one-shards-clock.md) |
@@ -38,8 +37,8 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | An undeclared key or a flush is invalidated after the reply | `…AScriptsUndeclaredKey` | [In part](bugs/some-writes-pass-their-invalidations.md) |
 | A gateway that goes back keeps a cache stale | none | No |
 | Level 4 tears bare commands, and leaves large writes in doubt | `…AtLevel4` | Fixed at level 5 |
-| A new name's tokens are higher on the old primary | `new_name_has_higher_tokens_on_the_old_primary.py` | [In part](bugs/an-old-primary-gave-higher-tokens.md) |
-| A moment without an archive is uneven, or wrongly refused | `archive/busy_moment_*.py` | [Yes](bugs/open-moment-without-an-archive-follows-clocks.md), and [in part](bugs/a-promotion-spoiled-later-databases.md) |
+| Tokens are higher on the old primary with no name, or in a new database | none | [In part](bugs/an-old-primary-gave-higher-tokens.md) |
+| A moment without an archive is uneven | `archive/busy_moment_*.py` | [Yes](bugs/open-moment-without-an-archive-follows-clocks.md) |
 | **Access** | | |
 | A word's hash is guessed freely; guesses block other passwords | `hashed_word_is_guessed_freely.py`, `guesses_block_right_password.py` | [Yes](bugs/long-phrases-were-guessed-freely.md) |
 | A password travels in the clear | `access/password_travels_in_the_clear.py` | [Argued](bugs/tls-was-off-by-default.md) |
@@ -95,10 +94,9 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | A failing sink gets a list as one batch | `…ASinkThatKeepsFailing` | No |
 | A stream is silent for a dead node's history | `…AStreamIsSilent` | No; a choice |
 | An archive's lost marks pass for good | `archive/marks_outlive_*.py` | In part |
-| An old archiver stops marking | none | No |
+| An old archiver stops marking | none | [Argued](bugs/an-archiver-outlasted-an-upgrade.md); later ones exit |
 | Sets of snapshots pile up | none | [In part](bugs/open-gaps-pile-up-snapshots.md) |
 | A promotion rewinds names, and failing back copies all | none | [No](standby.md#what-is-left) |
-| A backup's sizes disagree | none | No |
 | **Speed** | | |
 | An archive leaves its link idle | `keepup/archive_leaves_its_link_idle.py` | A trial with 64 readers was quicker, in nearly three times the memory |
 | A few nodes send a whole rebuild | `scale/a_few_nodes_*.py` | No |

@@ -7,13 +7,12 @@ Delete each line when it is done. [Open bugs](open-bugs.md) has each bug that is
 [Open bugs](open-bugs.md) lists them all, with their cases. Many still have none. Next, in order:
 
 - **Fixes since v0.5.0 that no tester has tried:** slow nodes; a cache's account of room; a gateway's memory for tracking and scripts; invalidations ahead of a write's reply; `NO-TOUCH`, also beside v0.5.0; votes over zones; both fixes of clocks; the pulse; the recipes and the PostgreSQL sink; Lua; bundles of slow commands; the renewed passwords; and each fix of what the testers of the fixes found. Those testers found regressions in every group that they did try.
-- **Tests that a second reader found too weak.** `TestAGatewaysConsumersCountAgainstItsDescriptors` accepts a reset connection, and restarts one node of four. `need_luck` in `e2e/known/rig.py` lets a case that is never set up pass as raced; it needs its own exit code, and a failure after three tries. No test has a loading standby take the latest mark, or skip to one with a new database. The argument about [a pop in doubt](bugs/a-pop-in-doubt-loses-its-element.md) has had no second reader.
+- **Tests that a second reader found too weak.** `TestAGatewaysConsumersCountAgainstItsDescriptors` accepts a reset connection, and restarts one node of four. `need_luck` in `e2e/known/rig.py` lets a case that is never set up pass as raced; it needs its own exit code, and a failure after three tries. The argument about [a pop in doubt](bugs/a-pop-in-doubt-loses-its-element.md) has had no second reader.
 - **Testers' leads,** from reading or seen once:
   - After a crash, a gateway asks whichever node answers first, without checking its cluster. The commands behind a long `BLPOP` may then have only 90 ms.
   - 3,000 pipelined `MSET`s took 2.3 s, against v0.5.0's 1.5.
   - After a step of all clocks and a reboot, some partitions' `TIME` twice stayed seconds behind. Over a round trip of 250 ms no heartbeat's time counts, so no clock may start.
-  - A standby's `LOAD END` may wait eight hours for 4 GB. A standby does not follow `baton copies`.
-  - A backup failed with two of four disks full. `baton archive` exits if no node answers at its start. A seal or the way back seemed to create all 15 databases.
+  - A seal or the way back seemed to create all 15 databases.
 - **Large clusters:** a killed controller's partitions wait; nodes without a vote are failed with their upstream; a node that slows leaves its queue in doubt.
 - **The checker** times failed calls from their sending, but still has its excuses: a loss turns checks off for a whole run, and a stuck partition excuses itself. No workload has tracking, eviction or a standby.
 - **[Deadlines](deadlines.md)** refuse a late write only when it is due, so one can still be left in doubt behind an outage or slow syncs.

@@ -163,7 +163,7 @@ func describeBackup(m *backup.Manifest) string {
 	}
 	return fmt.Sprintf("%s %s in %s (%s) of cluster %s, as of %s",
 		humanize.Comma(total.Keys), english.PluralWord(int(total.Keys), "key", ""), english.Plural(m.Partitions(), "partition", ""),
-		humanize.IBytes(uint64(total.Bytes)), operator.Printable(m.Cluster), asOf)
+		humanize.IBytes(uint64(m.StoredBytes())), operator.Printable(m.Cluster), asOf)
 }
 
 // showing shows work's progress until it returns.

@@ -6,8 +6,10 @@
 
 **Cause.** The standby's first plan knew only the sizes of database 0. The others were created afterwards, and placed by count.
 
-**Fix.** A standby is created with all the primary's databases and their sizes, as a restore is, and is refused if they do not fit. That waits until all of the primary's partitions serve, since one that does not has no size. Databases that come into use later are still placed in turn, and moved as they grow. Four that had grown while no shipper ran overfilled the standby in the same way, so a shipper creates the largest first. That spreads them, but does not check that they fit.
+**Fix.** A standby is created with all the primary's databases and their sizes, as a restore is, and is refused if they do not fit. That waits until all of the primary's partitions serve, since one that does not has no size.
 
-**Test.** `TestANewStandbyIsLaidOutByTheSizesOfAllDatabases` and `TestAStandbyGetsTheLargestOfSeveralNewDatabasesFirst`.
+**Databases that come into use later** were still placed by count. Four that grew while no shipper ran gave 126% and 41% again, and the mark stopped. Only the shipper sees both regions. So it now weighs the standby's plan by the primary's sizes, before it ships and every 5 s. If a node would pass its limit, it asks for the moves that a restore's packing gives, or logs that nothing fits. The same run then ended with all six nodes at 83%, none higher at any time, and a fresh mark after 5 s.
 
-**Cost.** None.
+**Tests.** `TestANewStandbyIsLaidOutByTheSizesOfAllDatabases`, `TestAStandbyGetsTheLargestOfSeveralNewDatabasesFirst` and `TestAShipperMovesOnlyCopiesThatWouldOverfillANodeOfTheStandby`.
+
+**Cost.** A shipper asks each region for one more status every 5 s. A partition that waits for a snapshot moves only once it is loaded.

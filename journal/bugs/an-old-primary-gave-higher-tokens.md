@@ -10,8 +10,12 @@
 
 **Not chosen.** Adding a lead for each promotion. A cluster that is restored from an earlier backup cannot know of that lead, and the sink would ignore it instead.
 
-**What remains.** A name that is first created in both regions after the promotion goes by the clock in each, as a consumer with no name does.
+**New names** went by the clock in both regions at first, and so did every first claim on a cluster that had itself been promoted. Both now keep to the mark. A promotion hides no higher token, since the former primary kept to the same rule.
 
-**Test.** `TestAPromotedStandbysOwnerBeatsLaterOnesOfTheFormerPrimary`.
+**A torn promotion** leaves some partitions with no log, so their tokens have only the clock. An independent tester (a model) showed that a loading standby whose clocks were a minute behind then gave lower ones. It now steps to the primary's time while it loads, and not only at its marks.
 
-**Cost.** None.
+**What remains.** A consumer with no name goes by the clock. So does a name in a database that the old primary first uses after the promotion: that log has no mark, and a token from before the database began could be below those of a cluster that fed the sink earlier.
+
+**Tests.** `TestAPromotedStandbysOwnerBeatsLaterOnesOfTheFormerPrimary`, `TestANameThatIsNewInBothRegionsHasItsHigherTokenInThePromotedOne`, `TestAPromotedClusterWithAStandbyGivesNoTokenFromAfterItsMark` and `TestALoadingStandbyStepsToThePrimarysTimeToo`.
+
+**Cost.** Each round of loading compares the clocks twice.

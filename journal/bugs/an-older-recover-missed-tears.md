@@ -10,4 +10,4 @@
 
 **Test.** `TestOnlyAToolThatLooksForTornTransactionsMayRecover`.
 
-**Cost.** None. An archiver does not say which level it knows, so one of v0.4.1 is not refused: at level 5 it logs errors and stops marking.
+**Cost.** None. [An archiver](an-archiver-outlasted-an-upgrade.md) does not say which level it knows.

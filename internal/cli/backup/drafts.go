@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -31,9 +32,9 @@ func (d *drafts) discard(ctx context.Context, kept ...string) error {
 	return deleteAll(ctx, d.Store, without(d.names, kept))
 }
 
-func without(names, others []string) []string {
+func without[T cmp.Ordered](names, others []T) []T {
 	others = slices.Sorted(slices.Values(others))
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+	return slices.DeleteFunc(slices.Clone(names), func(name T) bool {
 		_, found := slices.BinarySearch(others, name)
 		return found
 	})

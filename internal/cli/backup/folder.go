@@ -13,6 +13,7 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -63,6 +64,8 @@ type Manifest struct {
 	Stretch *stretch `cbor:",omitempty"`
 
 	store objects.Store
+	// snapshotBytes, unless 0, is what the files take from which those above have been worked out.
+	snapshotBytes int64
 }
 
 func (m *Manifest) clone() *Manifest {
@@ -99,6 +102,17 @@ func (m *Manifest) Total() (total File) {
 		total.Epoch, total.Keys, total.Bytes = max(total.Epoch, f.Epoch), total.Keys+f.Keys, total.Bytes+f.Bytes
 	}
 	return total
+}
+
+// StoredBytes is what its snapshots and the records after them take in their place.
+func (m *Manifest) StoredBytes() int64 {
+	bytes := cmp.Or(m.snapshotBytes, m.Total().Bytes)
+	if m.Stretch != nil {
+		for _, b := range m.Stretch.Bundles {
+			bytes += b.Bytes
+		}
+	}
+	return bytes
 }
 
 // Progress counts the work done so far. Any thread may read it.

@@ -65,9 +65,8 @@ func layOut(limits []int64, init admin.Init) []int64 {
 		sum, known = sum+limit, known+min(limit, 1)
 	}
 	nodes := make([]placement.Node, max(init.Nodes, len(limits)))
-	held := make([]int64, len(nodes))
 	if known == 0 {
-		return held
+		return make([]int64, len(nodes))
 	}
 	for i := range nodes {
 		nodes[i] = placement.Node{ID: partmap.NodeID(i + 1), Machine: strconv.Itoa(i), Limit: sum / known}
@@ -75,9 +74,15 @@ func layOut(limits []int64, init admin.Init) []int64 {
 			nodes[i].Limit = limits[i]
 		}
 	}
-	for p, row := range placement.Pack(nodes, init.Bytes, placement.Plan(nodes, len(init.Bytes), init.Copies, nil)) {
+	return heldBy(len(nodes), init.Bytes, placement.Pack(nodes, init.Bytes, placement.Plan(nodes, len(init.Bytes), init.Copies, nil)))
+}
+
+// heldBy returns what a plan gives each of some nodes, whose ids count from 1.
+func heldBy(nodes int, bytes []int64, plan [][]partmap.NodeID) []int64 {
+	held := make([]int64, nodes)
+	for p, row := range plan {
 		for _, id := range row {
-			held[id-1] += init.Bytes[p]
+			held[id-1] += bytes[p]
 		}
 	}
 	return held

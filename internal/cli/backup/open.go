@@ -122,6 +122,7 @@ func (b *Backup) findMark(ctx context.Context, store objects.Store, at *Moment, 
 
 // check makes each partition as a restore will, and describes it.
 func (b *Backup) check(ctx context.Context, parallel int, progress *Progress) error {
+	b.snapshotBytes = b.snapshots.Total().Bytes
 	progress.Partitions.Store(int64(b.Partitions()))
 	if err := b.gather(ctx, parallel, progress); err != nil {
 		return err

@@ -197,7 +197,7 @@ func (r *renewal) takeShare(ctx context.Context, nodes *actives, number int, par
 	set, s := r.Set.clone(), share{number, map[int]File{}}
 	files := &drafts{Store: set.store}
 	set.store = files
-	if err := nodes.snapshots(ctx, nodes.status.Load(), set, partitions); err != nil {
+	if err := nodes.snapshots(ctx, nodes.status.Load(), set, partitions, false); err != nil {
 		return errors.Join(err, files.discard(ctx))
 	}
 	for _, p := range partitions {

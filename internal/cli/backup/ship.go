@@ -3,7 +3,9 @@ package backup
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"example.com/baton/internal/cli/client"
@@ -16,19 +18,31 @@ import (
 // A backup and an archive are both made of two steps: snapshots, and then the records from those up to a mark.
 // An archive goes on taking the second.
 
-// snapshots has the actives of some partitions each take one, and stores those.
-func (a *actives) snapshots(ctx context.Context, status *admin.Status, m *Manifest, wanted []int) error {
+// snapshots has the actives of some partitions each take one, and stores those. If the records since will be read, one
+// with a full disk may send its last instead.
+func (a *actives) snapshots(ctx context.Context, status *admin.Status, m *Manifest, wanted []int, lastWillDo bool) error {
 	a.progress.Partitions.Store(int64(m.Partitions()))
 	a.progress.Done.Store(int64(m.Partitions() - len(wanted)))
 	return a.each(ctx, status, wanted, func(ctx context.Context, conn *client.Conn, p int) error {
+		old := false
 		f, err := m.writeFile(ctx, p, a.progress, func(add func([]byte) error) error {
-			return readSnapshot(ctx, conn, p, []any{blockfile.Version}, add)
+			full := readSnapshot(ctx, conn, p, []any{blockfile.Version}, add)
+			if old = lastWillDo && errors.Is(full, client.ErrUnavailable) && strings.Contains(full.Error(), syscall.ENOSPC.Error()); !old {
+				return full
+			}
+			if err := readSnapshot(ctx, conn, p, []any{blockfile.Version, "LAST"}, add); !errors.As(err, new(client.Refusal)) {
+				return err
+			}
+			return full // from a release that does not know that word
 		})
 		if err != nil {
 			return err
 		}
 		if row := status.Partition(p); row.Keys > 0 { // keys may have gone since the status
 			f.Memory = row.MemoryBytes / row.Keys * min(f.Keys, row.Keys)
+			if old {
+				f.Keys = row.Keys // which is nearer to what the backup will have
+			}
 		}
 		*m.file(p) = f
 		return nil

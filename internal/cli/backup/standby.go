@@ -7,6 +7,7 @@ package backup
 //	standby_feed.go    ships each, and commits it
 //	standby_round.go   reads the records up to a mark
 //	standby_relay.go   moves records and snapshots from one cluster to the other
+//	standby_layout.go  keeps the standby's copies where they fit
 //	standby_users.go   compares their users
 //
 // It keeps nothing that the clusters do not know. So after any failure it looks at both again, and any number may run.
@@ -19,6 +20,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"example.com/baton/internal/cli/client"
@@ -26,8 +28,11 @@ import (
 	"example.com/baton/internal/format"
 )
 
-// idleEvery is how often a shipper with nothing to ship looks for a change of roles.
-const idleEvery = time.Second
+const (
+	// idleEvery is how often a shipper with nothing to ship looks for a change of roles.
+	idleEvery    = time.Second
+	compareEvery = 5 * time.Second
+)
 
 // idle is a state in which there is nothing to ship.
 type idle string
@@ -61,11 +66,12 @@ func (r *region) look(ctx context.Context) (*admin.Status, error) {
 }
 
 type shipper struct {
-	own, peer  region
-	log        *slog.Logger
-	marks      *marks            // nil unless the own cluster is a primary that has had a standby
-	state      string            // as last logged
-	otherUsers map[string]string // likewise, by node
+	own, peer     region
+	log           *slog.Logger
+	marks         *marks            // nil unless the own cluster is a primary that has had a standby
+	state         string            // as last logged
+	otherUsers    map[string]string // likewise, by node
+	layoutTrouble string            // likewise
 }
 
 // Standby keeps the peer a standby of the own cluster, for as long as that is a primary, and creates it if its nodes are
@@ -154,8 +160,26 @@ func (s *shipper) attend(ctx context.Context) error {
 		s.stopMarks()
 		s.marks = startMarks(ctx, s.own.wide, own)
 	}
-	defer s.watchUsers(ctx, own.Part().Pair, peer)()
+	s.keepLayout(ctx, own, peer) // before a new database gets its data
+	defer s.watch(ctx, own.Part().Pair, peer)()
 	return s.feed(ctx, peer, askedAt)
+}
+
+// watch compares the regions' users and layouts, beside the shipping.
+func (s *shipper) watch(ctx context.Context, pair string, standby *admin.Status) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for s.tellUsers(ctx, pair, standby.Nodes); client.Pause(ctx, compareEvery) == nil; s.tellUsers(ctx, pair, standby.Nodes) {
+			own, ownErr := s.own.wide.Status(ctx)
+			peer, err := s.peer.wide.Status(ctx)
+			if err == nil && ownErr == nil && own.Part().Mode == admin.Primary && peer.Cluster == standby.Cluster && peer.Part().Number == own.Part().Number &&
+				len(own.Partitions) > 0 && len(peer.Partitions) > 0 {
+				s.keepLayout(ctx, own, peer)
+			}
+		}
+	})
+	return func() { cancel(); watching.Wait() }
 }
 
 const startAfresh = "to make a standby there, start its nodes with empty folders"

@@ -8,13 +8,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cluster/admin"
 )
-
-const compareUsersEvery = 5 * time.Second
 
 // differingUsers names those that two nodes' digests disagree on.
 func differingUsers(ours, theirs map[string]string) string {
@@ -37,20 +34,8 @@ func (s *shipper) checkUsers(ctx context.Context, pair string, peer *client.Clie
 	return nil
 }
 
-// watchUsers keeps telling the standby's nodes of the primary's users, so that they can still warn once that is lost.
-// Shipping goes on whatever differs, since the regions may be in the middle of a change.
-func (s *shipper) watchUsers(ctx context.Context, pair string, standby *admin.Status) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var watching sync.WaitGroup
-	watching.Go(func() {
-		for pause := time.Duration(0); client.Pause(ctx, pause) == nil; pause = compareUsersEvery {
-			s.tellUsers(ctx, pair, standby.Nodes)
-		}
-	})
-	return func() { cancel(); watching.Wait() }
-}
-
-// tellUsers leaves it to the shipping to report a cluster that does not answer.
+// tellUsers tells the standby's nodes of the primary's users, so that they can still warn once that is lost.
+// Shipping goes on whatever differs, since the regions may be in the middle of a change. A silent cluster is left for it to report.
 func (s *shipper) tellUsers(ctx context.Context, pair string, nodes []admin.Node) {
 	var ours map[string]string
 	q := admin.Request{Op: admin.OpUsers, Pairing: &admin.Pairing{Pair: pair}}

@@ -30,7 +30,7 @@ func Take(ctx context.Context, c *client.Client, dest string, parallel int, prog
 	k, m := newMarker(c, status, parallel, progress), newManifest(store, status, began)
 	defer k.close()
 	return m, m.fill(ctx, func() error {
-		err := k.snapshots(ctx, status, m, m.partitions())
+		err := k.snapshots(ctx, status, m, m.partitions(), true)
 		if err == nil {
 			err = m.bringToMark(ctx, k)
 		}
@@ -63,7 +63,7 @@ func (m *Manifest) bringToMark(ctx context.Context, k *marker) error {
 				"keep more history, raise --parallel, or run baton archive, which needs only a second of it")
 		}
 		out.discard(ctx)
-		if err := k.snapshots(ctx, k.latest, m, gap.partitions); err != nil {
+		if err := k.snapshots(ctx, k.latest, m, gap.partitions, true); err != nil {
 			return err
 		}
 	}

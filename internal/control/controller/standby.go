@@ -44,6 +44,7 @@ func (d *draft) changeReign(q *admin.Request) error {
 		return admin.ErrRetry
 	}
 	if r.AheadMs = asked.ArrivedMs - asked.NowMs; r.Mode == admin.Loading && len(asked.Mark) == 0 {
+		d.stepToPrimary(&r) // since tokens go by the clock where a torn promotion leaves no log
 		d.Reign = &r
 		return nil
 	}

@@ -1,8 +1,11 @@
 package controller
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"example.com/baton/internal/cluster/admin"
 )
 
 func TestAStandbyStepsOnceToThePrimarysTime(t *testing.T) {
@@ -36,5 +39,21 @@ func TestAStandbyStepsOnceToThePrimarysTime(t *testing.T) {
 		if o.m.SkewMs != c.wantedMs {
 			t.Errorf("%s: the skew is %d ms", name, o.m.SkewMs)
 		}
+	}
+}
+
+func TestALoadingStandbyStepsToThePrimarysTimeToo(t *testing.T) {
+	o := newStandby(t)
+	for _, r := range o.reports {
+		r.Steps = true
+	}
+	errs := o.operate(o.mirror(admin.Loading))
+	for range 3 {
+		q := o.pairing(admin.OpMark)
+		q.Pairing.NowMs, q.Pairing.ArrivedMs = 100_000, 40_000
+		errs = errors.Join(errs, o.operate(q))
+	}
+	if errs != nil || o.m.SkewMs != 60_000 {
+		t.Errorf("the skew is %d ms: %v", o.m.SkewMs, errs)
 	}
 }

@@ -133,12 +133,12 @@ func TestADatabaseThatBeginsAfterAPromotionHasLostNothing(t *testing.T) {
 	if !o.m.Reign.Forks(0) || o.m.Reign.Forks(o.m.Entries[p].Epoch) {
 		t.Fatalf("only its first branch should be lossy, in epoch %d under %+v", o.m.Entries[p].Epoch, o.m.Reign)
 	}
-	if !o.m.BeganAfterLoss(p) || o.m.BeganAfterLoss(0) {
+	if !o.m.BeganAfterLoss(p, nil) || o.m.BeganAfterLoss(0, nil) {
 		t.Error("only the new database should be known to have lost nothing")
 	}
 	forced := *o.m.Entries[p]
 	forced.Cause = partmap.ForcedRecovery
-	if o.m.Apply(&partmap.Command{Base: o.m.Index, Changes: []partmap.Change{{Partition: p, Entry: forced}}}, o.m.Index+1).BeganAfterLoss(p) {
+	if o.m.Apply(&partmap.Command{Base: o.m.Index, Changes: []partmap.Change{{Partition: p, Entry: forced}}}, o.m.Index+1).BeganAfterLoss(p, nil) {
 		t.Error("a forced recovery is overlooked")
 	}
 }

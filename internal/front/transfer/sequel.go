@@ -27,14 +27,14 @@ func (s *Transfers) backupSince(args [][]byte) bool {
 	}
 	// The gate shows that this copy holds every write that was acknowledged before now.
 	m := s.x.Env.Map()
-	nowMs, nothingLost := s.x.Request.NowMs-m.SkewMs, m.BeganAfterLoss(c.ID())
+	nowMs := s.x.Request.NowMs - m.SkewMs
 	d, g, v := partition.DescribeLog(c, &s.x.Request)
 	if v.Outcome != partition.Go {
 		return s.conn.TurnAway(v, c.ID(), slot)
 	}
 	g.Stamp(s.x.Host.Now())
 	encode := func(sequel *history.Sequel) []byte {
-		sequel.NowMs, sequel.NothingLost = nowMs, nothingLost
+		sequel.NowMs, sequel.NothingLost = nowMs, m.BeganAfterLoss(c.ID(), sequel.Branches)
 		return peer.Encode(sequel)
 	}
 	// An archive asks every partition each second. For so little, the way to another thread and back costs more than the work.

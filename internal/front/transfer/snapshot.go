@@ -24,6 +24,7 @@ import (
 //
 //	BATON BACKUP p START v    takes a snapshot for a backup of format v, and returns the first block of its history.Base
 //	BATON BACKUP p START v WHOLE  is for a standby, which needs the ids and mail too
+//	BATON BACKUP p START v LAST   takes none, and so needs no room: it sends the last, however old
 //	BATON BACKUP p NEXT       returns its next block, or null
 //	BATON BACKUP p NEXT MANY  returns a list of the next few, the last of which may be null.
 //	BATON LOAD p START base   returns 1, or 0 if the partition has its snapshot already
@@ -145,7 +146,8 @@ var errNoTransfer = errors.New("no such transfer has been started")
 
 func (s *Transfers) backupSnapshot(args [][]byte) bool {
 	m, whole := s.x.Env.Map(), len(args) == 6 && command.Is(args[5], "whole")
-	if whole {
+	last := len(args) == 6 && command.Is(args[5], "last")
+	if whole || last {
 		args = args[:5]
 	}
 	return s.transferStep(args, func(c *partition.Copy, verb, version []byte, out *resp.Writer) (v partition.Verdict, err error) {
@@ -159,7 +161,10 @@ func (s *Transfers) backupSnapshot(args [][]byte) bool {
 		if known, _ := strconv.Atoi(string(version)); m != nil && known < int(m.Level()) {
 			return v, fmt.Errorf("this baton program is too old for a backup of format level %d: use the nodes' release", m.Level())
 		}
-		if err = s.x.Env.Keeper().Snapshot(c); err == nil {
+		if !last {
+			err = s.x.Env.Keeper().Snapshot(c)
+		}
+		if err == nil {
 			t.out, err = c.OpenSnapshot(s.x.Host.Disk(), t.epoch)
 		}
 		if err == nil {

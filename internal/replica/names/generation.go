@@ -73,7 +73,7 @@ func (r Rules) Create(consumer *record.Consumer, isNew bool) error {
 		return ErrTooManyConsumers
 	}
 	lowest := r.lowestGeneration(consumer)
-	*consumer = record.Consumer{Name: consumer.Name, Owner: max(lowest, r.nextToken(consumer)), Generation: lowest}
+	*consumer = record.Consumer{Name: consumer.Name, Owner: max(lowest, r.ownerToken(consumer, false)), Generation: lowest}
 	if isNew {
 		consumer.Generation = consumer.Owner
 	}

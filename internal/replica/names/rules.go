@@ -27,6 +27,8 @@ type Rules struct {
 	Table *Table
 	Log   *log.Log
 	NowMs int64 // by the node's clock
+	// Promoted says that the log's last loss is its cluster's promotion.
+	Promoted bool
 }
 
 // What a sink must be told
@@ -61,16 +63,18 @@ func (r Rules) nextToken(consumer *record.Consumer) uint64 {
 	return max(consumer.Owner+1, r.Table.lastToken+1, TokenAt(max(r.NowMs, r.Log.TimeMs)))
 }
 
-// ownerToken returns the token of a name's next owner.
+// ownerToken returns the token of a name's next owner, or of its creation.
 //
 // A standby may have been promoted at any time since its last mark, and its owners must beat this cluster's. So the clock
-// counts only up to that mark, unless tokens may have been given that the log does not show.
+// counts only up to that mark, or to its hold's beginning, unless tokens may have been given that the log does not show.
+// A former primary's kept to this rule too.
 func (r Rules) ownerToken(consumer *record.Consumer, followedAnother bool) uint64 {
 	standby := r.Table.Current(history.StandbyName)
-	if !Exists(&standby) || followedAnother || r.Log.Branches.LastLoss() > consumer.Claimed {
+	hidden := followedAnother || r.Log.Branches.LastLoss() > consumer.Claimed && !r.Promoted
+	if !Exists(&standby) || hidden || history.IsArchive(*consumer) { // whose token says when it began
 		return r.nextToken(consumer)
 	}
-	return max(consumer.Owner+1, standby.Generation)
+	return max(consumer.Owner+1, standby.Generation, standby.Owner)
 }
 
 // bind ties a name to the first filter that it is used with. With another, a process would

@@ -8,7 +8,9 @@ import (
 // This file logs the requests of named consumers. Package names says what each does.
 
 func (c *Copy) rules(r *Request) names.Rules {
-	return names.Rules{Table: &c.tables.Names, Log: &c.log, NowMs: r.NowMs}
+	m := c.env.view.Load()
+	promoted := m != nil && m.Reign.Forks(m.ForcedEpoch(c.id))
+	return names.Rules{Table: &c.tables.Names, Log: &c.log, NowMs: r.NowMs, Promoted: promoted}
 }
 
 // updateConsumer logs the consumer as edit leaves it. These records are never refused for lack of space.

@@ -4,7 +4,7 @@ package main
 var _ = area([]bug{
 	{
 		name: "a-promotion-keeps-the-tail", test: "replica/partition.TestAPromotionEndsAtTheMarkThroughFaults", odds: unseen,
-		edits: []edit{{"replica/partition/standby.go", "c.cut(r.MarkOf(c.id))", ""}},
+		edits: []edit{{"replica/partition/standby.go", "!c.abandon(r.MarkOf(c.id), t)", "false"}},
 	},
 	{
 		name: "a-standby-holds-alone", test: "replica/partition.TestAPlaceIsHeldOnlyOnceEveryMemberHasSyncedIt", odds: unseen,
