@@ -8,7 +8,8 @@
 
 - One that may be keeping a quarter as much as the room takes no more rests. It spends half its work on giving out the old values, ahead of the walk.
 - Once they have taken twice the room that is left, and 2 MiB, the partition's writes wait. A replica asks for that with the `Backlog` message, which v0.5.0 heeds too. A refill's snapshot, and a pending copy's, give way instead. A layer that is still reading its old files becomes a whole snapshot.
-- A snapshot lets go of a large collection piece by piece, takes about 1 MiB from the table at once, and keeps nothing for keys that its layer leaves out.
+- A database's own limit counts as room in the same way.
+- A snapshot lets go of a large collection or a flushed table piece by piece, takes about 1 MiB from the table at once, and keeps nothing for keys that its layer leaves out.
 
 **What was not enough.**
 
@@ -23,4 +24,4 @@ With that hash, 4 million overwrites and a backup, v0.5.0 gave 196,651 `OOM`s. T
 
 **Cost.** Near its limit, a partition's writes go at about half the speed of its snapshot's disk, counting the old values' bytes. A hurried snapshot is felt by other clients, and takes a byte or two of the Go heap for each key.
 
-**What it leaves.** Writes wait for the walk itself if what is kept is a flushed table or fields' deadlines, which must come last. A standby applies a whole mark at once, and can hold back only the next.
+**What it leaves.** Writes wait for the walk itself if what is kept is fields' deadlines, which must come last. A standby applies a whole mark at once, and can hold back only the next.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/storage/record"
@@ -15,13 +16,14 @@ import (
 func TestASnapshotsOldValuesStayWithinANodesRoom(t *testing.T) {
 	const hashes, pipeline, room = 8000, 200, 8 << 20
 	for _, test := range []struct {
-		name, command, reply string
-		replica, layer, full bool
+		name, command, reply          string
+		replica, layer, full, limited bool
 	}{
 		{name: "active", command: "HSET page%d seen 1", reply: ":0"},
 		{name: "replica", command: "HSET page%d seen 1", reply: ":0", replica: true},
 		{name: "layer", command: "HSET page%d seen 1", reply: ":0", layer: true},
 		{name: "replica's layer", command: "HSET page%d seen 1", reply: ":0", replica: true, layer: true},
+		{name: "limited", command: "HSET page%d seen 1", reply: ":0", limited: true},
 		{name: "full", command: "HDEL page%d seen", reply: ":1", full: true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -56,9 +58,13 @@ func TestASnapshotsOldValuesStayWithinANodesRoom(t *testing.T) {
 				w.await(func() bool { return ended })
 				each("HSET page%d seen 2", ":0", pipeline, func() {})
 			}
-			if test.full {
+			switch {
+			case test.full:
 				w.leaveRoom(i, -1)
-			} else {
+			case test.limited:
+				w.ask(admin.Request{Op: admin.OpDatabase, Database: 1, MemoryLimit: new(w.keyBytes(i) + room)})
+				w.pass(settleTime)
+			default:
 				w.leaveRoom(i, room)
 			}
 			before := w.keyBytes(i)

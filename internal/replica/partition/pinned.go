@@ -17,6 +17,9 @@ func (c *Copy) weighSnapshot() {
 	}
 	most, grown := s.keys.Pinned()
 	room := c.env.Arena.Room()
+	if l := c.lead; l != nil && l.limit != 0 && l.cache == nil { // a cache's limit leaves old values out
+		room = min(room, l.limit-c.keys.Store.Bytes())
+	}
 	hurried, heavy := most > max(room/4, leastPinnedBytes/2), grown > max(2*room, leastPinnedBytes)
 	s.hurried.Store(hurried)
 	s.keys.Hurry(hurried)

@@ -150,3 +150,23 @@ func (m *memory) shedBefore(n *node, rank int) (shed int) {
 	b.counts[0] -= uint32(below)
 	return shed + below
 }
+
+// shedCleared frees some of the keys behind the walk, once the store has let go of its table. That is then good only for the walk.
+func (sn *Snapshot) shedCleared() {
+	const segments = 2 * snapshotBudget / maxSlots // so that it gains on the walk
+	t := sn.keys
+	if t.refs > 1 || t.directory == nil {
+		return
+	}
+	var indexes [maxSlots]uint16
+	for n := 0; n < segments && sn.freed < sn.place; n++ {
+		g := t.segmentAt(sn.freed)
+		slots, to := g.slots(), min(g.end(sn.freed), sn.place)
+		for _, i := range g.between(&indexes, sn.freed, to) {
+			sn.store.release(slots[i].entry())
+			slots[i] = slot{}
+		}
+		sn.freed = to
+	}
+	sn.store.reclaim(reclaimBytes)
+}

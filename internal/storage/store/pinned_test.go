@@ -113,3 +113,27 @@ func TestASnapshotLetsGoOfWhatItHasGivenOfALargeCollection(t *testing.T) {
 		requireHolds(t, "snapshot", loaded, want)
 	}
 }
+
+func TestASnapshotLetsGoOfWhatItHasGivenOfAClearedStore(t *testing.T) {
+	const keys = 100_000
+	s, loaded := newTestStore(t, newTestArena(t), 1), newTestStore(t, newTestArena(t), 2)
+	for i := range keys {
+		c := record.Change{Op: record.Put, Type: record.String, Key: fmt.Append(nil, i), Value: make([]byte, 200)}
+		must(t, s.Apply(c.Append(nil)))
+	}
+	want, whole, sn, cleared := readStore(t, s), s.Bytes(), s.Snapshot(), false
+	for done := false; !done; {
+		var block []byte
+		block, done = sn.Next(nil, 64<<10)
+		must(t, loaded.Apply(block))
+		if !cleared && loaded.Len() > keys/2 {
+			must(t, s.Apply((&record.Change{Op: record.Clear}).Append(nil)))
+			cleared = true
+		}
+		if loaded.Len() > keys*3/4 && s.Bytes() > whole/2 {
+			t.Fatalf("with three quarters out, the snapshot keeps %d bytes of %d", s.Bytes(), whole)
+		}
+	}
+	sn.Close()
+	requireHolds(t, "snapshot", loaded, want)
+}

@@ -23,6 +23,7 @@ type Snapshot struct {
 	before *table     // the keys ahead of place that have changed, as they were
 	only   changedSet // the keys to give, or nil for all
 	place  uint64     // the keys before this are out or in the queue
+	freed  uint64     // and those before this have left a table that was cleared (pinned.go)
 	batch  int        // how many of them the walk takes at once
 
 	// These are about what before holds, what the queue did when it was filled, and all that the store had (pinned.go).
@@ -76,6 +77,7 @@ func (sn *Snapshot) Next(buf []byte, maxBytes int) (out []byte, done bool) {
 	if sn.isDone() && sn.deadlines != nil {
 		return sn.nextDeadlines(buf, maxBytes)
 	}
+	sn.shedCleared()
 	start := len(buf)
 	for budget := snapshotBudget; budget > 0 && len(buf)-start < max(maxBytes, 1) && !sn.isDone(); {
 		if len(sn.queue) == 0 {
