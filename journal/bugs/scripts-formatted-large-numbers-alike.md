@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Still unlike Valkey,** by the same tester: `tostring(cjson.null)`, and a line comment that starts with `--[=`, which does not compile.
+
+A tester of the fix (a model) found that `%#.4o` then printed an error of `fmt`, since the flag stood behind the precision. That is mended, with a case in the same test.

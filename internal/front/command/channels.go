@@ -73,7 +73,7 @@ func (s *Spec) mayPublish(args [][]byte, scripts *script.Cache) bool {
 		return s.Publishes()
 	}
 	known := s.cached(args, scripts)
-	return known == nil || known.MayPublish
+	return known == nil || known.MayPublish()
 }
 
 // MessageOf returns the message in the arguments of PUBLISH or SPUBLISH.

@@ -18,20 +18,28 @@ var fixedNames = []string{"KEYS", "ARGV", "redis.call", "tonumber"}
 
 // compile's errors are worded as Redis's, to follow "ERR ".
 func compile(source []byte) (*Script, error) {
-	if len(source) > MaxSourceBytes {
-		return nil, errors.New("script is longer than 256 KiB")
-	}
-	s := &Script{Source: bytes.Clone(source)}
-	body, err := s.cutShebang(source)
+	s, err := describe(source)
 	if err != nil {
 		return nil, err
 	}
-	if s.proto, err = codegen.Compile(body, chunkName, fixedNames); err != nil {
+	if s.proto, err = codegen.Compile(s.body, chunkName, fixedNames); err != nil {
 		return nil, refusal("Error compiling script (new function): " + err.Error())
 	}
-	s.bytes = len(source) + s.proto.Bytes()
-	s.MayPublish = !s.NoWrites && mayPublish(body)
-	s.MayPop = !s.NoWrites && namesAPop(body)
+	s.bytes += s.proto.Bytes()
+	s.MayPublish() // on this thread, which has the time
+	return s, nil
+}
+
+// describe returns a script that cannot run, without parsing it.
+func describe(source []byte) (_ *Script, err error) {
+	if len(source) > MaxSourceBytes {
+		return nil, errors.New("script is longer than 256 KiB")
+	}
+	s := &Script{Source: bytes.Clone(source), bytes: len(source)}
+	if s.body, err = s.cutShebang(s.Source); err != nil {
+		return nil, err
+	}
+	s.MayPop = !s.NoWrites && namesAPop(s.body)
 	return s, nil
 }
 

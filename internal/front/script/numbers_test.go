@@ -8,6 +8,7 @@ func TestUnsignedNumbersAreFormattedAndReadAsInC(t *testing.T) {
 		`return string.format("%x %X", 2^63 + 2^12, 2^64 - 2^11)`:    "$33|8000000000001000 FFFFFFFFFFFFF800|",
 		`return string.format("%u %o", 2^63 + 2^11, 2^63 + 2^12)`:    "$42|9223372036854777856 1000000000000000010000|",
 		`return string.format("%x", -1)`:                             "$16|ffffffffffffffff|",
+		`return string.format("%#.4o %#.1o", 8, 8)`:                  "$8|0010 010|",
 		`return string.format("%+x % u %#x %#x %#o", 1, 2, 0, 3, 0)`: "$11|1 2 0 0x3 0|",
 		`return string.format("%#06x|%#6x|", 10, 10)`:                "$14|0x000a|   0xa||",
 		`return tostring(tonumber("+ff", 16))`:                       "$3|255|",

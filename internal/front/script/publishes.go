@@ -9,6 +9,18 @@ import (
 	"github.com/yuin/gopher-lua/parse"
 )
 
+// MayPublish is false only if no run of the script can publish a message.
+func (s *Script) MayPublish() bool {
+	if s.publishes.Load() == 0 {
+		if !s.NoWrites && mayPublish(s.body) {
+			s.publishes.Store(1)
+		} else {
+			s.publishes.Store(-1)
+		}
+	}
+	return s.publishes.Load() > 0
+}
+
 // mayPublish reports false only for a script that certainly cannot: one that calls redis.call and its kin, or a local
 // name for them, only with a literal name that is not PUBLISH or SPUBLISH. Any other use of them, or of a table that
 // holds them, could hide a message. It goes by the tokens, and so takes no account of scopes, which errs on the safe side.

@@ -30,7 +30,7 @@ func TestWhichScriptsMayPublish(t *testing.T) {
 		},
 	} {
 		for _, source := range sources {
-			if s, err := compile([]byte(source)); err != nil || s.MayPublish != want {
+			if s, err := compile([]byte(source)); err != nil || s.MayPublish() != want {
 				t.Errorf("%s: want %v; the error is %v", source, want, err)
 			}
 		}

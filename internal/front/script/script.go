@@ -29,17 +29,18 @@ type Script struct {
 	Lasting bool
 	// What a first line such as "#!lua flags=no-writes" says. Without one, none is set.
 	NoWrites, DeclaresWrites, AllowOOM bool
-	// MayPublish is false only if no run of it can publish a message.
-	MayPublish bool
 	// MayPop says that its source names a command that hands an element out.
 	MayPop bool
 	// Lengthy is for its callers to note that a run has been too long for a lock.
 	Lengthy atomic.Bool
 
 	digest digest
-	proto  *codegen.Proto
-	bytes  int         // of memory, with its source
-	used   atomic.Bool // since the cache last looked for a script to drop
+	proto  *codegen.Proto // nil if it has been restored
+	body   []byte         // the source without its first line's flags
+	// publishes is 0 until MayPublish has looked, and then 1 or -1.
+	publishes atomic.Int32
+	bytes     int         // of memory, with its source
+	used      atomic.Bool // since the cache last looked for a script to drop
 }
 
 // Host is all that a script can reach.

@@ -190,16 +190,16 @@ func (d *directive) format(v *vm, arg int) string {
 // unsigned formats as C does. Unlike fmt, that prints no sign, gives 0 no 0x, and counts the 0x in the width.
 func (d *directive) unsigned(n uint64) string {
 	has := func(flag string) bool { return strings.Contains(d.flags, flag) }
-	verb, prefix := string(rune(d.verb)), ""
+	verb, flag, prefix := string(rune(d.verb)), "", ""
 	switch {
 	case verb == "u":
 		verb = "d"
 	case has("#") && verb == "o":
-		verb = "#o"
+		flag = "#"
 	case has("#") && n != 0:
 		prefix = "0" + verb
 	}
-	digits := fmt.Sprintf("%"+d.precision+verb, n)
+	digits := fmt.Sprintf("%"+flag+d.precision+verb, n)
 	if width, _ := strconv.Atoi(d.width); has("0") && !has("-") && d.precision == "" {
 		digits = strings.Repeat("0", max(width-len(prefix)-len(digits), 0)) + digits
 	}
