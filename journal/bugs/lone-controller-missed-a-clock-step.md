@@ -11,3 +11,5 @@
 **Test.** `TestAControllerThatSharesNoPartitionNoticesThatTheClocksArePutRight`.
 
 **Cost.** Such a controller exchanges heartbeats with two more nodes.
+
+**What a tester of the fix (a model) found.** A controller whose peers were down still counted them, and so asked no other node. With a zone lost, a step of all clocks went unnoticed until the rebuild. It now counts only those that are up: `TestAControllerWhoseOwnPeersAreDownNoticesThatTheClocksAreSet`.

@@ -235,7 +235,7 @@ func (a *Agent) setClock(now host.Instant) {
 		}
 	}
 	// Strangers' clocks serve only to correct the skew. They would not follow a controller that slewed by them.
-	needsStrangers := a.driver.leads() && a.sharingPeers() < min(2, len(m.Nodes)-1)
+	needsStrangers := a.driver.leads() && a.livePeers() < min(2, len(m.Nodes)-1)
 	if needsStrangers && offset != 0 && !enough {
 		a.watchOthers(2, now)
 	}
@@ -314,9 +314,10 @@ func (a *Agent) askForTime(heardEnough bool, now host.Instant) {
 	}
 }
 
-func (a *Agent) sharingPeers() (count int) {
+// livePeers counts the nodes that share partitions with this one, and are up.
+func (a *Agent) livePeers() (count int) {
 	for _, p := range a.order {
-		if p.Shares && p.id != a.self.Node {
+		if n := a.view().Node(p.id); p.Shares && p.id != a.self.Node && n != nil && !n.Down {
 			count++
 		}
 	}

@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/cluster/partmap"
 )
 
 // With one copy no two nodes share a partition, just as a drained controller shares none.
@@ -64,5 +66,32 @@ func TestAFewWrongClocksBesideTheControllerSetNoSkew(t *testing.T) {
 				t.Error(err)
 			}
 		})
+	}
+}
+
+func TestAControllerWhoseOwnPeersAreDownNoticesThatTheClocksAreSet(t *testing.T) {
+	t.Parallel()
+	r := newRun(1, nil)
+	shape := shape{Init: admin.Init{Nodes: 9, Partitions: 1, Copies: 3, MinCopies: 2}, node: newShape(r).node, zones: 3}
+	shape.node.RebuildAfter = time.Hour
+	err := runCluster(r, shape, func(c *cluster) error {
+		c.held = true
+		c.expect(c.settle())
+		set := c.latest.Entries[0].Set
+		own := slices.IndexFunc(set, func(m partmap.Member) bool { return c.serverOf(m.Node) == c.controller() })
+		if own < 0 {
+			return errors.New("the controller has no copy")
+		}
+		kill(c, c.serverOf(set[(own+1)%len(set)].Node))
+		c.expect(c.pass(2 * time.Second))
+		c.setClocks(-time.Hour)
+		if c.expect(c.pass(3 * time.Second)); c.latest.SkewMs == 0 {
+			c.violate("all clocks have been set, and there is no skew")
+		}
+		c.heal()
+		return c.settle()
+	})
+	if err != nil {
+		t.Error(err)
 	}
 }
