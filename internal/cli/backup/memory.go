@@ -41,7 +41,8 @@ func (f *File) measure(keys blocks, memory *int64) blocks {
 }
 
 // checkMemory refuses new nodes that have no room for the copies. Nothing would stop the load short of their being killed.
-func checkMemory(nodes []admin.Node, init admin.Init) error {
+// Most gives what a node with some limit may hold.
+func checkMemory(nodes []admin.Node, init admin.Init, most func(limit int64) int64) error {
 	limits := make([]int64, len(nodes))
 	for i, node := range nodes {
 		if node.Cluster == "" { // else the restore has begun
@@ -50,7 +51,7 @@ func checkMemory(nodes []admin.Node, init admin.Init) error {
 	}
 	held := layOut(limits, init)
 	for i, limit := range limits {
-		if limit > 0 && held[i] > placement.MostRestored(limit) {
+		if limit > 0 && held[i] > most(limit) {
 			return fmt.Errorf("%s would hold about %s, and its memory-limit is %s: raise that, or use more nodes",
 				nodes[i].Addr, humanize.IBytes(uint64(held[i])), humanize.IBytes(uint64(limit)))
 		}

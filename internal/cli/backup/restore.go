@@ -11,6 +11,7 @@ import (
 
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/control/placement"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/storage/history"
 )
@@ -65,7 +66,7 @@ func Restore(ctx context.Context, c *client.Client, m *Backup, init admin.Init, 
 		}
 		c = c.At(slices.Concat(c.Addrs()[i:], c.Addrs()[:i])...)
 	}
-	if err := checkMemory(nodes, init); err != nil {
+	if err := checkMemory(nodes, init, placement.MostRestored); err != nil {
 		return nil, err
 	}
 	m.setClock(&init)

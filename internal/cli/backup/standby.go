@@ -25,7 +25,9 @@ import (
 
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/control/placement"
 	"example.com/baton/internal/format"
+	"example.com/baton/internal/storage/store"
 )
 
 const (
@@ -228,7 +230,7 @@ func (s *shipper) create(ctx context.Context) error {
 	}
 	init, err := standbyInit(own, nodes)
 	if err == nil {
-		err = checkMemory(nodes, init)
+		err = checkMemory(nodes, init, mostOnStandby)
 	}
 	if err != nil {
 		return lasting{err}
@@ -252,6 +254,11 @@ func (s *shipper) create(ctx context.Context) error {
 		s.log.Info("created the standby", "nodes", init.Nodes, "copies", init.Copies)
 	}
 	return errors.Join(client.Pause(ctx, lookEvery), errChanged)
+}
+
+// mostOnStandby is what a node may hold and still take records.
+func mostOnStandby(limit int64) int64 {
+	return min(placement.MostRestored(limit), store.MostPastLimit(limit))
 }
 
 // standbyInit describes a standby of the primary on some nodes.

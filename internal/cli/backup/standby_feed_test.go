@@ -39,6 +39,8 @@ func (s *scriptedPair) admin(q admin.Request) (any, error) {
 	switch {
 	case q.Op == admin.OpMark && q.Pairing.Mark != nil:
 		s.mark, s.commits = int(q.Pairing.Mark[0]), s.commits+1
+	case q.Op == admin.OpStatus:
+		return admin.Status{Controller: "n", Nodes: []admin.Node{{Name: "n", Up: true, Voter: true}}, Partitions: []admin.Partition{{Epoch: 1}}}, nil
 	case q.Op == admin.OpDatabase:
 		s.created = q.Database
 	case q.Op == admin.OpMirror:
@@ -177,7 +179,7 @@ func TestANewStandbyIsLaidOutByTheSizesOfAllDatabases(t *testing.T) {
 		}
 		init, err := standbyInit(own, nodes)
 		if err == nil {
-			err = checkMemory(nodes, init)
+			err = checkMemory(nodes, init, mostOnStandby)
 		}
 		if len(init.Databases) != len(own.Databases) || (err == nil) != fits {
 			t.Errorf("on %d nodes it has databases %v: %v", count, init.Databases, err)

@@ -12,6 +12,7 @@ var errMissingSnapshot = fmt.Errorf("%w: the snapshot is missing", blockfile.Err
 // care is what a copy's keys have to do with its files. It ends when they are replaced.
 type care struct {
 	snapshotting *Snapshotting
+	shipped      bool // a shipper's snapshot is being built aside
 	// revoked says that the last refill lost its fresh snapshot.
 	revoked bool
 }

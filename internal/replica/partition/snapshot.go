@@ -221,8 +221,9 @@ type Swap struct {
 	Base history.Base
 	Keys *store.Store
 	// allowed is asked under the lock, when the copy is about to be replaced.
-	allowed  func() bool
-	oldBytes int64
+	allowed   func() bool
+	discarded func() // may be nil
+	oldBytes  int64
 }
 
 func (c *Copy) newSwap(base history.Base, allowed func() bool) *Swap {
@@ -335,6 +336,9 @@ func (c *Copy) endSwap() {
 func (s *Swap) Discard() {
 	if s.Keys != nil {
 		s.Keys.Close()
+	}
+	if s.discarded != nil {
+		s.discarded()
 	}
 }
 

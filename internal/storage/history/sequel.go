@@ -83,6 +83,12 @@ type Tied struct {
 	Record record.Record
 }
 
+// Why a standby's active refuses a snapshot. A shipper knows them by their texts.
+var (
+	ErrLoadLate     = errors.New("a snapshot can be loaded only at the start of a loading epoch")
+	ErrLoadUnderWay = errors.New("another snapshot is being loaded")
+)
+
 // Standing is what a standby's active tells a shipper of its log.
 type Standing struct {
 	Branch record.BranchID // of the last record
@@ -95,4 +101,6 @@ type Standing struct {
 	TailBytes int `cbor:",omitempty"`
 	// Loadable says that the epoch would take a snapshot.
 	Loadable bool `cbor:",omitempty"`
+	// Loading says that one is on its way already.
+	Loading bool `cbor:",omitempty"`
 }

@@ -57,6 +57,9 @@ func (tx *Tx) Room() int64 {
 // FarPastLimit reports whether a Tx with that Room must be told what its keys gain.
 func FarPastLimit(room int64) bool { return room < -maxExcessBytes }
 
+// MostPastLimit is the most that a node may hold without being FarPastLimit.
+func MostPastLimit(limit int64) int64 { return limit + maxExcessBytes }
+
 // Slack is how much more the keys may gain, if the Tx is FarPastLimit.
 func (tx *Tx) Slack() int { return int(maxOverdraftBytes - tx.overdraft) }
 
