@@ -13,3 +13,9 @@
 **Cost.** A true correction takes a few more heartbeats. The controller then hears up to 30 nodes until the next map.
 
 **Limit.** In a cluster of over 31 nodes, the median is that of a sample.
+
+## The same mistake at a power cut
+
+The same tester rebooted nine machines, three of them with clocks a day ahead. In 3 of 7 tries, 38 to 131 of 300 holds had expired. A node started its clock from the first five that it heard, of which three could be the wrong ones.
+
+It now waits until five agree, or it has heard all, but still for only a second. So wrong clocks can still win if the right ones boot later than that. `TestThreeWrongClocksOfNineEndNoHoldAtAPowerCut` failed before.

@@ -292,8 +292,9 @@ func (a *Agent) mayStartClock(r *readings, enough bool, now host.Instant) bool {
 	waited := now.Sub(c.waited)
 	// Of two that differ, either may be the wrong one. While a third node is up, it may have started by a better median.
 	tied := !r.agreed(a.Timing.ClockStep) && nodesUp(m) > len(r.walls)
-	// Nodes that share partitions may have restarted together, while most of the cluster has kept the time.
-	widely := len(r.walls) >= min(len(m.Nodes)/2+1, mostAsked)
+	// Nodes that share partitions may have restarted together, while most of the cluster has kept the time. And the first
+	// few that are heard may be the wrong ones.
+	widely := r.near(a.Timing.ClockStep) >= min(len(m.Nodes)/2+1, mostAsked) || len(r.walls) >= min(len(m.Nodes), mostHeard)
 	if enough && (widely || waited > a.Timing.ClockWait) || !tied && (m.Copies == 1 || len(r.walls) > 1) && waited > a.Timing.ClockWait {
 		return m.Live(a.self)
 	}

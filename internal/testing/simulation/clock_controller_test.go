@@ -95,3 +95,26 @@ func TestAControllerWhoseOwnPeersAreDownNoticesThatTheClocksAreSet(t *testing.T)
 		t.Error(err)
 	}
 }
+
+func TestThreeWrongClocksOfNineEndNoHoldAtAPowerCut(t *testing.T) {
+	underSeeds(t, "a day ahead", 12, func(t *testing.T, r *run) {
+		shape := shape{Init: admin.Init{Nodes: 9, Partitions: 1, Copies: 3, MinCopies: 2}, node: newShape(r).node, zones: 3}
+		err := runCluster(r, shape, func(c *cluster) error {
+			c.held = true
+			c.expect(c.settle())
+			given, set := c.world.Now(), c.latest.Entries[0].Set
+			c.askActive("+OK", "SET hold ann EX 60")
+			c.expect(c.pass(time.Second))
+			c.stopAllFor(5*time.Second, func() {
+				for _, m := range set {
+					c.serverOf(m.Node).JumpWall(24 * time.Hour)
+				}
+			})
+			c.expectLife(c.call(c.active()), "hold", given, time.Minute)
+			return nil
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	})
+}
