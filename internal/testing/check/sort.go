@@ -42,7 +42,7 @@ func (k *checker) sort(c *call) {
 		if k.noteNeeds(c, k.sweptBy(c)); flushes(c) {
 			k.noteFlush(c)
 		}
-		k.noteSilence(c, k.sweptDatabase(c))
+		k.noteSilence(c, k.sweptBy(c))
 		k.shelves.put(shelf{topic: ofSweeps}, c)
 	case spansSlots(c):
 		k.sortCommand(c, k.markedParts(c))

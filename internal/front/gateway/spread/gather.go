@@ -3,6 +3,7 @@ package spread
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"example.com/baton/internal/front/command"
@@ -97,14 +98,27 @@ func (g *gather) addPart(q *queue.Queue, args [][]byte) *queue.Request {
 	return r
 }
 
-func (g *gather) start() {
-	c := g.client
+// start reports false if it has ended already, since a partition that it needs stays out.
+func (g *gather) start() (runs bool) {
+	c, needed := g.client, g.parts
 	c.Await(g.whole)
 	c.CountGathers(1)
+	if _, needsFew := g.merger.(*anyKey); needsFew {
+		needed = needed[:min(len(needed), g.width)]
+	}
+	if slices.ContainsFunc(needed, func(p part) bool { return p.queue.StaysOut() }) {
+		for i := range g.parts {
+			g.drop(i)
+		}
+		g.failure = []byte("-" + errtext.Unavailable + "\r\n")
+		g.end()
+		return false
+	}
 	g.firstDue = g.whole.Due
 	if g.begin(); g.begun < len(g.parts) {
 		c.WaitFor(g.whole)
 	}
+	return true
 }
 
 // renew puts off the time limit, when a part that had to wait for room shows progress. A client that gave up would send

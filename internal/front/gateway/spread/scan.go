@@ -45,8 +45,9 @@ func (c Command) Scan(out *resp.Writer) {
 		s.finish(out)
 		return
 	}
-	g.start()
-	c.Client.WaitFor(g.whole) // since more parts may follow
+	if g.start() {
+		c.Client.WaitFor(g.whole) // since more parts may follow
+	}
 }
 
 // ask adds the parts that go on from the cursor, unless that is past the last partition. They are as many as seem to be

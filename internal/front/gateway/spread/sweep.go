@@ -34,7 +34,7 @@ func (c Command) Sweep(filtered bool) {
 	for i := range queues {
 		g.addPart(&queues[(first+i)%len(queues)], c.Args)
 	}
-	if g.start(); c.Spec.Name == "flushall" {
+	if g.start() && c.Spec.Name == "flushall" {
 		c.Client.WaitFor(g.whole) // since more parts may follow
 	}
 }

@@ -1,0 +1,39 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/baton/internal/front/gateway"
+)
+
+// journal/bugs/messages-waited-out-an-outage-again-and-again.md
+func TestACommandInPartsIsRefusedAtOnceWhileOneOfItsPartitionsStaysOut(t *testing.T) {
+	t.Parallel()
+	for _, command := range []string{"DBSIZE", "KEYS *", "SCAN 0 COUNT 1000", "RANDOMKEY", "PUBSUB NUMSUB a", "FLUSHDB", "FLUSHALL"} {
+		t.Run(command, func(t *testing.T) {
+			w := newWorld(t, gateway.Config{})
+			far := w.keyApartFrom("a")
+			c, active := w.dial().says("SET "+far+" 1", "+OK"), w.active("a")
+			w.Cut(w.front, active)
+			for range 5 {
+				c.says("GET a", "-UNAVAILABLE…")
+			}
+			if command == "SCAN 0 COUNT 1000" { // which goes through the partitions in turn
+				for _, m := range w.machines {
+					w.Cut(w.front, m)
+				}
+				for range 5 {
+					c.says(command, "-UNAVAILABLE…")
+				}
+			}
+			w.takesAtMost(10*ms, func() { c.says(command, "-UNAVAILABLE…") })
+			w.HealAll()
+			w.pass(5 * time.Second)
+			c.says("GET "+far, `$"1"`)
+			if reply := c.send(command).next(); reply.Kind == '-' {
+				t.Errorf("after the outage it gets %s", reply)
+			}
+		})
+	}
+}
