@@ -49,7 +49,7 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | A gateway of v0.4.0 hands over scripts with no owners | none | No |
 | **Outages and delays** | | |
 | A fill hangs for a move, with no spare, or from the only copy | none | [In part](bugs/stuck-fill-kept-a-partition-out.md#while-the-partition-serves) |
-| A node with a slow processor or network is left behind, and then needed | none | [In part](bugs/a-slow-node-was-left-behind-and-then-needed.md): slow disks follow |
+| A node with a slow network is left behind, and then needed | none | [In part](bugs/a-slow-node-was-left-behind-and-then-needed.md): slow disks and processors follow |
 | A node out of descriptors is not replaced | `node_out_of_descriptors_is_never_replaced.py` | No |
 | A copy with no room holds up a drain | none | [No; a choice](bugs/a-short-disk-flapped-roles-and-gave-history-up.md) |
 | A burst fails a live node over | `burst_fails_a_live_node_over.py` | [Yes](pulse.md) |
@@ -60,7 +60,7 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | A half-starved node is never found slow | `…ANodeWhoseWorkersAlone` | Yes |
 | Direct clients wait for a frozen node | `frozen_node_holds_a_direct_client.py` | No |
 | **Needless errors** | | |
-| A node that slows, stalls or starves leaves writes in doubt | `scale/a_node_that_slows_*.py`, `…ANodeThatSuddenlyGetsSlow`, `…ARollingRestart` | [Yes](many-links.md); a trial patch held for the first |
+| A node that stalls, starves or gets over five times slower leaves writes in doubt | `…ANodeThatSuddenlyGetsSlow`, `…ARollingRestart` | [Yes](many-links.md), and [in part](bugs/a-node-that-slowed-left-its-queue-in-doubt.md#what-is-left) |
 | So do slow syncs, or a late start | `slow_syncs_leave_plain_writes_in_doubt.py`, `late_write_meets_a_young_script.py`, `…AWriteThatIsOnlySlow`, `…ATransactionWhoseSaves` | [Yes](bugs/late-write-met-a-young-script.md) |
 | Scripts and large reads time out | `scripts_outlast_the_timeout.py`, `large_mgets_time_out.py` | Yes |
 | Messages wait behind slow work | `a_message_keeps_writes_behind_a_burst.py`, `…MailWaitsBehind` | In part |

@@ -13,7 +13,7 @@ Delete each line when it is done. [Open bugs](open-bugs.md) has each bug that is
   - 3,000 pipelined `MSET`s took 2.3 s, against v0.5.0's 1.5.
   - After a step of all clocks and a reboot, some partitions' `TIME` twice stayed seconds behind. Over a round trip of 250 ms no heartbeat's time counts, so no clock may start.
   - A seal or the way back seemed to create all 15 databases.
-- **Large clusters:** a killed controller's partitions wait; nodes without a vote are failed with their upstream; a node that slows leaves its queue in doubt.
+- **Large clusters:** a killed controller's partitions wait; nodes without a vote are failed with their upstream.
 - **The checker** times failed calls from their sending, but still has its excuses: a loss turns checks off for a whole run, and a stuck partition excuses itself. No workload has tracking, eviction or a standby.
 - **[Deadlines](deadlines.md)** refuse a late write only when it is due, so one can still be left in doubt behind an outage or slow syncs.
 - **Costs to win back:** a supervised gateway now keeps every connection, which leaves the short way and has no quick refusals in an overload (not measured). [A replaced snapshot](bugs/a-power-cut-spoiled-removed-files.md) costs a second sync. Marks wait for the slowest node. Only [the plain on-sale](cost-of-the-fixes-since-v0.5.md) has been timed against v0.5.0 in turn.
@@ -51,7 +51,7 @@ Delete each line when it is done. [Open bugs](open-bugs.md) has each bug that is
 ## Surges and large clusters
 
 - [A surge through many links](many-links.md) still leaves writes in doubt on nodes that get about a twentieth of a core, and dozens of large ones through 64 gateways if the disks stall as it begins. At level 4 the floors of heavy requests and crossings add up over gateways. Whether dividing them slows crossings needs a quiet run. Deferral is not begun.
-- [The surge](surges-with-faults.md#the-surge) leaves about a thousand writes in doubt through 64 gateways if a node gets five times slower, and a few behind a slow link. Neither is traced. It misses its share through one gateway, and its p99 with most faults through 64. The rate with no overload has had no run.
+- [The surge](surges-with-faults.md#the-surge) through 64 gateways with a slow node has not run on enough cores since [credit was bounded](bugs/a-node-that-slowed-left-its-queue-in-doubt.md), nor have the sixty. A slow link leaves a few writes in doubt, which is not traced. The surge misses its share through one gateway, and its p99 with most faults through 64.
 - [A bare write in doubt](many-links.md#a-bare-write-in-doubt) still has its connection refused on its healthy partitions.
 - With [the pulse](pulse.md), live nodes are [still failed over](fleet.md#4-the-controller) now and then on separate machines. That a node gives up its roles for a spent quota has been tested only in the simulator. One with 3% of a core left 23 writes in doubt.
 - At sixty nodes, [`churn` has no result](surges-with-faults.md#large-clusters) at full length, and `laggards` has one run. Of ten seeds on 105 starved nodes, two failed a live one over. Voters with no copies are not begun.

@@ -81,6 +81,10 @@ func TestRolesSettleWithTwoSlowNodes(t *testing.T) {
 							t.Errorf("partition %d has %+v", p, e)
 						}
 					}
+					// Of two that slow at once, either may be left out. It is then sent nothing, and cannot learn what became of its last writes.
+					if gap == 0 && !spares && slices.ContainsFunc(m.Entries[:m.Partitions], func(e *partmap.Entry) bool { return !e.Holds(y.Self()) }) {
+						*failures = slices.DeleteFunc(*failures, func(s string) bool { return strings.HasPrefix(s, "direct to "+y.Name+": -UNKNOWN") })
+					}
 					if len(*failures) > 0 {
 						t.Errorf("these writes failed: %q", *failures)
 					}

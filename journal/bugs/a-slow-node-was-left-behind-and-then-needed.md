@@ -12,4 +12,20 @@
 
 **Cost.** Actives go on sending to the slow node, partition by partition and not in shared frames; we did not measure that. Reports have one more field, which v0.5.0 ignores.
 
-**Left.** A node whose processor or network is slow still falls behind, as does a disk that cannot take the bytes.
+## A slow processor
+
+That fix left it out, on the guess that it needed the relief. In the tester's script, with the node stopped for 150 ms in every 200:
+
+| The slow node | Outage at the kill | Errors | Times taken for failed in the 5 s before |
+|---|--:|--:|--:|
+| is sent nothing (two runs) | 3.3 s | 19, 20 | 0 in the one that counted |
+| follows (five runs) | 0.6–1.3 s | 0 | 25 |
+| follows, and its unanswered packets do not count as a wait (three runs) | 0.5–0.7 s | 0 | 0 |
+
+A peer gets the short timeout only while a write waits for it, and none waits for a follower. One that is taken for failed all the same stays pending while it counts as slow, so that costs no epochs. A controller that stays in spite of a slow processor does not follow.
+
+**Test.** `TestASlowProcessorFollowsAndIsNotTakenForFailed`, which fails without either part.
+
+**Cost.** A starved node goes on applying every write until a spare has its place.
+
+**Left.** A node whose network is slow still falls behind, since following would fill its link. One that could send only 20 Mbit/s was found slow in one run of two, and back 2 s later, so we have no measure of that. A disk or processor that cannot take the load falls behind too.

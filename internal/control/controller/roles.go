@@ -222,7 +222,8 @@ func (d *draft) pending(p record.PartitionID, e, next *partmap.Entry, fit, worki
 		}
 	}
 	for _, id := range d.m.Plan[p] {
-		follows := reachable(id) && d.follows(id, next, fit)
+		paused := slices.Contains(e.Pending, id) && d.m.Node(id) != nil && d.m.Node(id).Down // or each pause would cost two epochs
+		follows := (reachable(id) || paused) && d.follows(id, next, fit)
 		begun := slices.Contains(e.Pending, id) || follows && e.Names(id)
 		if (follows || available(id)) && !next.Names(id) && (short > 0 || begun || d.mayFill(next.Active.Node, id, fit < d.m.Copies)) {
 			fill(id)

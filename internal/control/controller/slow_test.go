@@ -37,8 +37,15 @@ func TestWhichSlowCopiesAreMembersAndWhichFollow(t *testing.T) {
 	checkRows(t, []row{
 		{"a slow disk follows", func(o *board) { slowC(o, admin.SlowDisk) }, "ab +c: shrink"},
 		{"but not an active that would admit it", func(o *board) { o.findSlow(admin.SlowDisk, c, a) }, "ab: shrink"},
-		{"a slow processor is spared", func(o *board) { slowC(o, admin.SlowProcess) }, "ab: shrink"},
-		{"so is a slow network", func(o *board) { slowC(o, admin.SlowNetwork) }, "ab: shrink"},
+		{"so does a slow processor", func(o *board) { slowC(o, admin.SlowProcess) }, "ab +c: shrink"},
+		{"even while it is taken for failed", func(o *board) { slowC(o, admin.SlowProcess); o.kill(c) }, "ab +c: shrink"},
+		{"but not for long", func(o *board) {
+			slowC(o, admin.SlowProcess)
+			o.kill(c)
+			o.reports[a].Slow, o.reports[d].Slow = nil, nil
+			o.run(2 * time.Second)
+		}, "ab: fill"},
+		{"a slow network is spared", func(o *board) { slowC(o, admin.SlowNetwork) }, "ab: shrink"},
 		{"it follows until a spare has its place", func(o *board) {
 			slowC(o, admin.SlowDisk)
 			o.run(o.Timing.RebuildAfter)

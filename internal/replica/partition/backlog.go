@@ -96,9 +96,9 @@ func (f *Follower) heardBacklog(b backlog, now host.Instant) {
 }
 
 // outruns reports whether a copy that the active's writes need has a backlog, or another has asked for a pause.
-// One on a slow disk gets none, since it may only be following.
+// One that saves slowly gets none, since it may only be following.
 func (l *lead) outruns(now host.Instant) bool {
 	behind := func(f *Follower) bool { return f.hasBacklog && f.state == live }
 	return slices.ContainsFunc(l.required, behind) ||
-		slices.ContainsFunc(l.followers, func(f *Follower) bool { return behind(f) && !f.slowDisk && now < f.pausesUntil })
+		slices.ContainsFunc(l.followers, func(f *Follower) bool { return behind(f) && !f.savesSlowly && now < f.pausesUntil })
 }

@@ -53,7 +53,7 @@ type Follower struct {
 	inSet       bool
 	required    bool
 	accepted    bool // the offer
-	slowDisk    bool // by the map, as of the last Tick, if it is no member
+	savesSlowly bool // by the map, as of the last Tick, if it is no member
 
 	partmap.Member // a pending copy's boot is zero until it answers
 	copy           *Copy
@@ -86,8 +86,8 @@ func (c *Copy) followerAt(node partmap.NodeID, epoch record.Epoch) *Follower {
 
 // window is how much its link may send ahead of its answers while it catches up.
 func (f *Follower) window() int {
-	if f.slowDisk {
-		return SlowDiskBatches * catchUpBytes
+	if f.savesSlowly {
+		return SlowBatches * catchUpBytes
 	}
 	return catchUpBytes
 }

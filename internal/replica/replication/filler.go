@@ -185,8 +185,8 @@ func (f *filler) run() {
 }
 
 func (ls *Links) mostBacklog() int64 {
-	if ls.Map().HasSlowDisk(ls.Endpoint.Member.Node) {
-		return partition.SlowDiskBatches * fillBacklogBytes
+	if ls.Map().SavesSlowly(ls.Endpoint.Member.Node) {
+		return partition.SlowBatches * fillBacklogBytes
 	}
 	return fillBacklogBytes
 }
