@@ -83,7 +83,6 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | **Memory and disks** | | |
 | A cache does not shrink to fit its new copy | `memory/cache_does_not_shrink_*.py` | [In part](bugs/caches-harmed-the-data-beside-them.md) |
 | Subscriptions may outgrow a small node (only read) | none | No |
-| A trail grows while an element is owed | none | [In part](bugs/a-trail-grew-without-limit.md) |
 | Fills of huge values outgrow a small node | `fills_of_huge_values_outgrow_a_small_node.py` | Yes |
 | A burst of loans gets `OOM` | `…ABurstOfLoans` | No |
 | A dead gateway's replies crowd a node | `crowded_node_refuses_a_long_reply.py` | In part |

@@ -84,7 +84,9 @@ func (c *client) skipOn() (ended bool) {
 	if err != nil {
 		c.hangUp(err.Error())
 	}
-	c.breakFullTrail()
+	if c.breakFullTrail(); c.trailIsFull() { // a crash then closes the connection, once it has its elements
+		c.trailing.trail.EndInput(c.Socket.Buffered())
+	}
 	return ended
 }
 

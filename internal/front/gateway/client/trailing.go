@@ -372,6 +372,7 @@ func (c *client) advanceTrail() {
 		c.advanceToPop()
 	case t.Whole():
 		t.Advance(t.Mark(c.Socket.Buffered()))
+		c.breakFullTrail() // one whose input skipOn has ended cannot advance
 	case !c.busy && c.Socket.Buffered() <= smallBytes:
 		c.beginTrail(trail.Prelude{})
 	}

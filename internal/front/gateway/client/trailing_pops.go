@@ -177,7 +177,8 @@ func (c *client) advanceToPop() {
 	if t.Whole() && step.Opens {
 		t.Advance(trail.Mark{Input: step.Input, Log: step.Log})
 	}
-	if t.Whole() && t.Logged() <= maxWaitLogBytes || p.unresolved || c.Socket.Buffered() > smallBytes {
+	// To begin anew copies the input, so that waits until it would drop as much.
+	if input := c.Socket.Buffered(); p.unresolved || t.Whole() && t.Logged() <= max(maxWaitLogBytes, input) || !t.Whole() && input > smallBytes {
 		return
 	}
 	t.Break()
