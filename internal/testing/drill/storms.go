@@ -99,9 +99,9 @@ func (c *collector) sorted() Durations {
 // churn hands every partition over to a replica, round after round, until there have been so
 // many handovers. It returns how many there were a second.
 func (d *Drill) churn(ctx context.Context, handOvers int) (rate float64, err error) {
-	const requestsAtOnce = 128
+	const requestsAtOnce, logInterval = 128, 10 * time.Second
 	began, operator := time.Now(), d.Client()
-	done := 0
+	done, loggedAt := 0, began
 	for done < handOvers {
 		s, err := d.Status(ctx)
 		if err != nil {
@@ -121,7 +121,10 @@ func (d *Drill) churn(ctx context.Context, handOvers int) (rate float64, err err
 		}); err != nil {
 			return 0, err
 		}
-		done += len(s.Partitions)
+		if done += len(s.Partitions); time.Since(loggedAt) >= logInterval {
+			loggedAt = time.Now()
+			d.Logf("%d of %d handovers after %v", done, handOvers, time.Since(began).Round(time.Second))
+		}
 	}
 	return float64(done) / time.Since(began).Seconds(), nil
 }
@@ -154,6 +157,7 @@ func (d *Drill) churnAndKill(ctx context.Context, handOvers, kills int) (rate fl
 			return rate, err
 		}
 		victim := d.Node(i % len(d.Nodes()))
+		d.Logf("kill %d of %d, after %.0f handovers a second", i+1, kills, part)
 		end := d.Fault("kill", victim)
 		victim.Kill()
 		if err := errors.Join(victim.Restart(ctx), d.WaitSettled(ctx)); err != nil {
