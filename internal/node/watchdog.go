@@ -24,24 +24,27 @@ type watchdog struct {
 func (n *Node) watch(loops []*loop.Loop) {
 	// Counting looks, not time, keeps a frozen process from blaming its workers when it thaws.
 	times := n.cfg.timing()
-	stuckLooks := int(times.Stuck / times.Look)
 	steps, looks := make([]uint64, len(loops)), make([]int, len(loops))
 	for !n.stopped.Load() {
 		n.host.Sleep(times.Look)
-		stuck := false
+		var lag time.Duration // where all threads wait long for cores, any task can take seconds
+		if m := n.member.Load(); m != nil {
+			lag = m.agent.Lag()
+		}
+		stuck, stuckLooks := false, int((times.Stuck+lag)/times.Look)
 		for i, l := range loops {
 			step, busy := l.Progress()
 			if looks[i]++; !busy || step != steps[i] {
 				looks[i] = 0
 			}
 			steps[i], stuck = step, stuck || looks[i] >= stuckLooks
-			if looks[i] == stuckLooks {
+			if looks[i] >= stuckLooks && !n.watchdog.stuck.Load() {
 				stacks := make([]byte, 1<<20)
 				n.cfg.Log.Error("a worker is stuck, so this node stops its heartbeats", "worker", i, "stacks", string(stacks[:runtime.Stack(stacks, true)]))
 			}
 		}
 		n.watchdog.stuck.Store(stuck)
-		n.standIn(time.Duration(looks[0])*times.Look > times.Silence)
+		n.standIn(time.Duration(looks[0])*times.Look > times.Silence+lag)
 		n.pulse.Mute(stuck || n.hung() || n.watchdog.broken.Load())
 	}
 }

@@ -35,6 +35,7 @@ type contact struct {
 
 	garbledAt   host.Instant // when a message of its was last logged as undecodable
 	spokeRaftAt host.Instant
+	leftAt      host.Instant       // when it was last given up as an upstream, for its silence
 	report      *controller.Report // its last report that this node relayed to the present controller
 
 	complained string // why it last refused a connection

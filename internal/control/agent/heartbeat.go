@@ -68,6 +68,7 @@ func (a *Agent) newBeat(now host.Instant) beat {
 func (a *Agent) beat(now host.Instant) {
 	a.setPace(now)
 	a.Pulse.Beat()
+	a.measureLag(now)
 	b := a.newBeat(now)
 	a.saveTimes.note(a.detector.SaveTime())
 	if b.Vitals.Sync > a.Timing.SlowDelay/2 {

@@ -108,13 +108,16 @@ func (a *Agent) keepPermit(now host.Instant) {
 	if a.askedPermitAt != 0 && now.Sub(a.askedPermitAt) < interval || a.told.Index == 0 {
 		return
 	}
+	behind := a.group.LeaderLagsBehind(a.askedPermitAt)
 	a.askedPermitAt, a.polled = now, q.Poll
 	if a.driver.leads() && !witnessing && left > timing.PermitTime*85/100 { // the last poll was enough
 		a.pollQuietly(&q)
 		return
 	}
 	for _, id := range a.grantors(q.Poll, short) {
-		a.askForPermit(id, &q)
+		if !behind || q.Poll || id != a.group.Leader() {
+			a.askForPermit(id, &q)
+		}
 	}
 }
 

@@ -63,6 +63,9 @@ func (a *Agent) report(now host.Instant) {
 	if a.Controller() == 0 && a.prober == 0 || !changed && now.Sub(a.reportedAt) < interval {
 		return
 	}
+	if a.reported != nil && a.group.LeaderLagsBehind(a.reportedAt) {
+		return
+	}
 	if a.repeats++; changed {
 		a.repeats = 0
 	}

@@ -96,7 +96,7 @@ func (a *Agent) callForStopwatch(now host.Instant) {
 	if to == a.self.Node {
 		a.controllerBoot = a.self.Boot
 	}
-	if to == 0 || to == a.self.Node || a.calledAt != 0 && now.Sub(a.calledAt) < stopwatchInterval {
+	if to == 0 || to == a.self.Node || a.calledAt != 0 && now.Sub(a.calledAt) < stopwatchInterval+2*a.group.Lag {
 		return
 	}
 	if a.upstream != nil {

@@ -115,14 +115,34 @@ func (a *Agent) chooseUpstream(now host.Instant) {
 	if len(up) == 0 {
 		up = voters
 	}
+	up = a.apartFromUpstream(up)
 	if a.upstreamAt, a.trustUntil = now, 0; len(up) == 0 {
 		return
 	}
 	// Choosing the same one again would send it a heartbeat each time, and it may be silent only because it gets too many.
 	if id := up[a.host.Random()%uint64(len(up))]; a.upstream == nil || a.upstream.id != id {
-		a.former, a.chosenAt = a.upstream, now
+		if a.former, a.chosenAt = a.upstream, now; a.former != nil && a.former.Suspected() {
+			a.former.leftAt = now
+		}
 		a.setUpstream(id, now)
 	}
+}
+
+// apartFromUpstream leaves out the nodes in the upstream's zone, if there are others. The whole zone may be out of reach, and
+// this node's map cannot say so until it has a new upstream.
+func (a *Agent) apartFromUpstream(ids []partmap.NodeID) []partmap.NodeID {
+	if a.upstream == nil {
+		return ids
+	}
+	last := a.view().Node(a.upstream.id)
+	apart := slices.DeleteFunc(slices.Clone(ids), func(id partmap.NodeID) bool {
+		n := a.view().Node(id)
+		return last != nil && n != nil && n.Zone == last.Zone
+	})
+	if len(apart) == 0 {
+		return ids
+	}
+	return apart
 }
 
 // knowsNewerVoters reports whether a node that has dialled this one seems to have a newer map, in which the voters may
@@ -145,7 +165,11 @@ func (a *Agent) reviewUpstream(controller partmap.NodeID, now host.Instant) {
 	}
 	a.reviewed, a.reviewedAt = a.view().Index, now
 	_, up := a.upstreams()
-	if up = slices.DeleteFunc(up, func(id partmap.NodeID) bool { return id == controller }); len(up) == 0 {
+	unfit := func(id partmap.NodeID) bool {
+		p := a.peers[id] // behind a cut link it is up by the map, and each visit would cost this node its maps for a while
+		return id == controller || p != nil && p != a.upstream && p.leftAt != 0 && now.Sub(p.leftAt) < a.Timing.SilentVoter
+	}
+	if up = slices.DeleteFunc(up, unfit); len(up) == 0 {
 		return
 	}
 	best := slices.MaxFunc(up, func(x, y partmap.NodeID) int { return cmp.Compare(liking(a.self.Node, x), liking(a.self.Node, y)) })

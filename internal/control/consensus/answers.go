@@ -20,14 +20,14 @@ type answer struct {
 // behind it sends an append, which is answered in turn. So once its network had a queue, the traffic would double and
 // the queue would never drain. To go on leading, it needs only one reply from a voter in two election timeouts.
 func (g *Group) repeats(m *pb.Message, encoded []byte) bool {
-	last := &g.heartbeatAnswer
+	last, moment := &g.heartbeatAnswer, g.patience()*2/5
 	if m.GetType() == pb.MsgAppResp {
-		last = &g.appendAnswer
+		last, moment = &g.appendAnswer, moment+g.Lag
 	} else if m.GetType() != pb.MsgHeartbeatResp {
 		return false
 	}
 	now := g.Host.Now()
-	if now.Sub(last.at) < g.patience()*2/5 && bytes.Equal(encoded, last.message) {
+	if now.Sub(last.at) < moment && bytes.Equal(encoded, last.message) {
 		return true
 	}
 	*last = answer{encoded, now}

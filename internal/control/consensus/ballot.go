@@ -56,7 +56,7 @@ func (g *Group) date(m *pb.Message, wrapped *Message) {
 			b.term, b.doubted = m.GetTerm(), false
 			b.start(spreading, now)
 		}
-		wrapped.Asked, b.againAt = b.asked, now.Add(timing.BySize(g.Timing.Candidacy/4, g.voters))
+		wrapped.Asked, b.againAt = b.asked, now.Add(max(timing.BySize(g.Timing.Candidacy/4, g.voters), g.Lag))
 	case pb.MsgVoteResp:
 		wrapped.Asked = g.ballot.requests[partmap.NodeID(m.GetTo())]
 	}

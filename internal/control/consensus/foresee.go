@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/baton/internal/cluster/partmap"
@@ -20,14 +22,19 @@ func (g *Group) foresee(entries []*pb.Entry) {
 	if g.Flush != nil {
 		g.Flush()
 	}
-	g.mapAfter(entries[0])
+	g.mapAfter(g.current, entries[0])
 }
 
-// mapAfter returns what the next entry makes of the current map.
-func (g *Group) mapAfter(e *pb.Entry) *partmap.Map {
-	if at := (position{e.GetTerm(), e.GetIndex()}); g.foreseen.entry != at || g.foreseen.before != g.current {
-		data, _ := decode(e)
-		g.foreseen = foreseen{at, g.current, (&Delta{Index: at.Index, Term: at.Term, Command: data}).Apply(g.current)}
+// mapAfter returns what an entry makes of a map. It decodes each only once, though every poll for a permit asks.
+func (g *Group) mapAfter(before *partmap.Map, e *pb.Entry) *partmap.Map {
+	at := position{e.GetTerm(), e.GetIndex()}
+	for _, f := range g.foreseen {
+		if f.entry == at && f.before == before {
+			return f.after
+		}
 	}
-	return g.foreseen.after
+	data, _ := decode(e)
+	after := (&Delta{Index: at.Index, Term: at.Term, Command: data}).Apply(before)
+	g.foreseen = append(slices.DeleteFunc(g.foreseen, func(f foreseen) bool { return f.entry.Index >= at.Index }), foreseen{at, before, after})
+	return after
 }

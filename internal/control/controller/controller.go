@@ -64,8 +64,10 @@ func (r *Report) Equal(other *Report) bool { return reflect.DeepEqual(r, other) 
 
 // Config is a controller's settings.
 type Config struct {
-	Self   partmap.NodeID
-	Timing *timing.Config
+	Self partmap.NodeID
+	// Predecessor is the last controller that this node followed, or 0.
+	Predecessor partmap.NodeID
+	Timing      *timing.Config
 	// Probe asks a node to report at once, and to echo the time. It goes through via, which may be that node.
 	Probe func(id, via partmap.NodeID, asked host.Instant)
 	// Refuses reports that nothing has listened at a node's address since it was last heard.
@@ -86,6 +88,8 @@ type Controller struct {
 	Config
 	// Timeout is how long a node may keep something waiting, as measured. It may be zero.
 	Timeout time.Duration
+	// Lag is how much longer than usual it takes to hear from many starved nodes, as measured. It is mostly zero.
+	Lag time.Duration
 
 	began    host.Instant
 	since    host.Instant  // the end of its last long pause, or else began

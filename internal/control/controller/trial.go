@@ -19,6 +19,9 @@ import (
 // accuser may be wrong about which end is at fault, so then it is a whole timeout. Accusers that are accused themselves
 // do not count towards the two.
 //
+// A node without a vote is probed through its upstream, which is probed too. Unless that answers, the silence of the accused
+// proves nothing, so it is probed directly, and gets time for the dial.
+//
 // If the accused answers, its accusers are given time to hear it too. Then they are probed, since a report that takes
 // the accusation back may be waiting in a queue. If their answers still accuse it, the links between them count as cut,
 // and the node stays up.
@@ -32,6 +35,7 @@ type trial struct {
 	witness    partmap.NodeID
 	witnessed  host.Instant // when it answered; 0 until then
 	askedAt    host.Instant // when this node was last probed, for either reason
+	dialledAt  host.Instant // when it was last probed directly, though its reports were relayed
 	answeredAt host.Instant
 	answerTook time.Duration
 }
@@ -65,14 +69,17 @@ func (d *draft) inquire() {
 		case s.accused == 0:
 			s.probedAt, s.accusers, s.cutAt = 0, 0, 0
 		case n.ID != d.Self && max(s.credible, 1) > s.accusers && s.accusers < 2:
-			s.probeGrace, s.cutAt = d.byAccusers(s, 16), 0
+			if s.probeGrace = d.byAccusers(s, 16); s.cutAt != 0 { // it has outlived one accusation, so they may all be cut off
+				s.probeGrace = d.byAccusers(s, 1)
+			}
+			s.cutAt = 0
 			d.probe(n.ID, s)
 		case s.probedAt != 0:
 		case s.cutAt == 0:
 			s.cutAt = d.now.Add(max(d.byAccusers(s, 4), min(2*s.answerTook, d.Timing.Silence)))
 			s.cutAt = max(s.cutAt, d.began.Add(d.Timing.Silence/2)) // a split may just have healed, and not every link is back
 		case n.ID != d.Self && d.now >= s.probeAgain:
-			s.probeGrace = d.Timing.Silence
+			s.probeGrace = d.Timing.Silence + d.Timeout // it is asked hundreds of times in a long cut, and one hiccup must not fail it
 			d.probe(n.ID, s)
 		}
 		if s := d.state(n.ID); d.now < s.cutAt {
@@ -112,7 +119,7 @@ func (d *draft) failed(id partmap.NodeID, s *nodeState) string {
 	// Each long pause starts the count of silence again. A controller that keeps pausing also adds up the times between.
 	const patienceOfPausers = 3
 	between := d.now.Sub(max(s.heardAt, d.began)) - (d.paused - s.pausedByThen)
-	if silence := d.now.Sub(max(s.heardAt, d.since)); silence > d.Timing.Unreported || between > patienceOfPausers*d.Timing.Unreported {
+	if silence := d.now.Sub(max(s.heardAt, d.since)); silence > d.Timing.Unreported+d.Lag || between > patienceOfPausers*d.Timing.Unreported+d.Lag {
 		return "it has stopped reporting"
 	} else if silence > 2*d.Timing.Report && s.via != 0 {
 		s.via = 0 // it may only be looking for a new upstream
@@ -121,7 +128,7 @@ func (d *draft) failed(id partmap.NodeID, s *nodeState) string {
 	if s.probedAt == 0 {
 		return ""
 	}
-	grace := d.grace(s)
+	grace := d.grace(id, s)
 	if d.plainlyGone(id, s) {
 		grace = 0
 	}
@@ -141,24 +148,49 @@ func (d *draft) failed(id partmap.NodeID, s *nodeState) string {
 		d.again = min(d.again, due)
 		return ""
 	}
+	if grace > 0 && d.awaitsDial(id, s, grace) {
+		return ""
+	}
 	return "its peers cannot reach it"
 }
 
+// awaitsDial probes the accused directly if its upstream may not have got the probe, and reports whether it may yet answer.
+func (d *draft) awaitsDial(id partmap.NodeID, s *nodeState, grace time.Duration) bool {
+	if s.via != 0 && s.dialledAt < s.probedAt && (!d.mayRelay(s.via) || d.reportOf(s.via).Probed < s.probedAt) {
+		s.askedAt, s.dialledAt = d.now, d.now
+		d.Probe(id, id, d.now)
+	}
+	due := s.dialledAt.Add(d.longestGrace(id) + grace)
+	if s.dialledAt < s.probedAt || d.now >= due {
+		return false
+	}
+	d.again = min(d.again, due)
+	return true
+}
+
 // plainlyGone reports that a node with two accusers needs no trial. Either its address refuses the controller, or it has
-// yet to report in this term, as when the voters have just replaced it for its silence.
+// yet to report in this term, as when the voters have just replaced it for its silence. While messages lag, so have many others.
 func (d *draft) plainlyGone(id partmap.NodeID, s *nodeState) bool {
-	return s.credible > 1 && (s.report == nil || d.Refuses(id))
+	return s.credible > 1 && (s.report == nil && (d.Lag == 0 || id == d.Predecessor) || d.Refuses(id))
 }
 
 // grace is how long the accused has to answer, by what is known so far.
-func (d *draft) grace(s *nodeState) time.Duration {
+func (d *draft) grace(id partmap.NodeID, s *nodeState) time.Duration {
 	if w := d.state(s.witness); s.witnessed == 0 && w.report != nil && w.report.Probed >= s.probedAt {
 		s.witnessed = w.answeredAt
 	}
 	if s.witnessed == 0 {
-		return max(s.probeGrace, d.Timing.Silence)
+		return max(s.probeGrace, d.longestGrace(id))
 	}
-	return max(s.probeGrace, min(2*s.witnessed.Sub(s.probedAt), d.Timing.Silence))
+	return max(s.probeGrace, min(2*s.witnessed.Sub(s.probedAt), d.longestGrace(id)))
+}
+
+// longestGrace allows for the lag, unless that cannot be what keeps the node from answering.
+func (d *draft) longestGrace(id partmap.NodeID) time.Duration {
+	if d.Lag == 0 || id == d.Predecessor || d.Refuses(id) {
+		return d.Timing.Silence
+	}
+	return d.Timing.Silence + d.Lag/2
 }
 
 func (d *draft) probe(id partmap.NodeID, s *nodeState) {
@@ -166,6 +198,9 @@ func (d *draft) probe(id partmap.NodeID, s *nodeState) {
 		s.probedAt, s.paused, s.witness, s.witnessed = d.now, d.paused, d.witnessAgainst(s), 0
 		d.ask(id)
 		d.ask(s.witness)
+		if d.mayRelay(s.via) {
+			d.ask(s.via)
+		}
 	}
 	s.accusers, s.probeAgain = max(s.credible, 1), d.now.Add(d.Timing.Silence)
 }
@@ -185,11 +220,18 @@ func (d *draft) witnessAgainst(accused *nodeState) partmap.NodeID {
 	return witness
 }
 
+// mayRelay reports that an upstream is not in doubt. A voter whose own reports are relayed may be out of the controller's reach.
+func (d *draft) mayRelay(id partmap.NodeID) bool {
+	return d.reportOf(id) != nil && d.state(id).accused == 0 && d.state(id).via == 0
+}
+
 // ask sends a probe the way that the node's reports come, unless its upstream is in doubt too.
 func (d *draft) ask(id partmap.NodeID) {
 	s, via := d.state(id), id
-	if s.via != 0 && d.reportOf(s.via) != nil && d.state(s.via).accused == 0 {
+	if d.mayRelay(s.via) {
 		via = s.via
+	} else if s.via != 0 {
+		s.dialledAt = d.now
 	}
 	if s.askedAt != d.now {
 		s.askedAt = d.now

@@ -78,10 +78,11 @@ func TestARelayedReportIsNoSignOfLifeAfterAProbeOrAVerdict(t *testing.T) {
 	o := newBoard(a, b, c)
 	old, first := *o.reports[a], o.member(a)
 	o.Relayed(d, first, &old, o.now)
-	via, _ := o.probes()
+	via, asked := o.probes()
 	o.kill(a)
 	for range 50 {
 		o.run(10 * time.Millisecond)
+		o.reports[d].Probed = *asked
 		o.Relayed(d, first, &old, o.now)
 	}
 	if o.wantADown(t, true, "with its last report repeated"); via[a] != d {
