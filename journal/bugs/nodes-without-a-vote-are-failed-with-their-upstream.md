@@ -19,6 +19,7 @@
 | Only the probes | 14 | 3 | 1.6 to 4.7, and twice 8 |
 | And upstreams in other zones | 13 | 2 | 1.6 to 2.7 |
 | And a timeout more | 6 | 1 | 1.6 to 2.9 |
+| And the rest | 10 | 0 | 1.9 to 3.1 |
 
 **Tests.** `TestANodeIsNotFailedOverWithItsUpstream`, `TestNodesWithoutAVoteStayAwayFromUpstreamsBehindACut`, `TestAProbeOutlastsAChangeOfUpstream`, `TestANodeThatIsOnlyCutOffMayBeAsLateAsTheTimeout` and `TestNodesWithoutAVoteLeaveALostZoneAtTheirFirstTry`. In that, the last of 120 nodes has a new map 0.3 s after a zone is lost, against 1.5 to 2.6 s.
 
