@@ -38,3 +38,10 @@ Both were the checker's, and both of its rules are mended:
 
 - **`queues` 50000482.** An `XREADGROUP … BLOCK 50` got its entry 0.51 s after its own timeout, with a gateway's timeout of 0.2 s. The checker took it to have been sent into a known outage, since no fault had ended. But a restarting node serves each partition once it has loaded that, and the pop's had come back. It was answered 17 ms after another partition returned, which probably had its key on loan. A change of the partition's roles now counts as a chance to send it.
 - **`sweeps` 50000451.** A `GET` got `UNAVAILABLE` after 0.76 s, with a timeout of 0.7. It had waited for a bundle in doubt, and so was owed a tenth more. The checker had put that doubt only on the partition of the bundle's write, and not on those of its read. With that changed, the seed passes at b82b4d3a.
+
+## Under the stricter checker
+
+About 4,000 seeds ran while [the excuses were narrowed](bugs/the-checker-excused-too-much.md). Apart from the checker's own faults, and [a late reply](bugs/a-reply-waited-for-invalidations-past-its-timeout.md), two failed. Both broke older rules, and both are open:
+
+- **`pipelines` 200060 at 83948eb8.** A key expired about 70 ms early. Its active had been paused for 247 ms with its clock stopped, and all disks stalled 34 ms later, before a power cut. That is [the known limit](bugs/a-power-cut-after-a-pause-ended-holds-early.md).
+- **`transactions` 400131 at 629cb87a.** Transactions timed out in a calm, one with `UNKNOWN`. A node had come back after 7 s of large values, and was catching up through a journal of 512 KiB. Once it had rejoined one partition's set, that partition's saves took 150 ms for 3 s, probably behind the other partitions' fills. It has not been tried on real nodes, whose journals are far larger.

@@ -14,14 +14,14 @@ Delete each line when it is done. [Open bugs](open-bugs.md) has each bug that is
   - After a step of all clocks and a reboot, some partitions' `TIME` twice stayed seconds behind. Over a round trip of 250 ms no heartbeat's time counts, so no clock may start.
   - A seal or the way back seemed to create all 15 databases.
 - **Large clusters:** a killed controller's partitions wait; nodes without a vote are failed with their upstream.
-- **The checker** times failed calls from their sending, but still has its excuses: a loss turns checks off for a whole run, and a stuck partition excuses itself. No workload has tracking, eviction or a standby.
+- **The checker** has [a few wide excuses left](bugs/the-checker-excused-too-much.md), and its new rules have had no second reader. No workload has a standby, and only the simulator's have tracking and eviction.
 - **[Deadlines](deadlines.md)** refuse a late write only when it is due, so one can still be left in doubt behind an outage or slow syncs.
 - **Costs to win back:** a supervised gateway now keeps every connection, which leaves the short way and has no quick refusals in an overload (not measured). [A replaced snapshot](bugs/a-power-cut-spoiled-removed-files.md) costs a second sync. Marks wait for the slowest node. Only [the plain on-sale](cost-of-the-fixes-since-v0.5.md) has been timed against v0.5.0 in turn.
-- The order of messages that broke once with rarer ticks was not found again in 2,250 seeds.
+- The order of messages that broke once with rarer ticks was not found again in 4,950 seeds.
 
 ## Failures that can turn CI red
 
-[Two of 10,720 simulated seeds](fresh-seeds.md#ten-thousand-on-one-commit) fail at b82b4d3a with late answers, and are only partly traced. Each failure has been of a new or rare kind, and any change of timing deals the seeds anew. The planted bugs' control runs several hundred. A focused test can also stop catching its planted bug, if it did so by the luck of its timing.
+About one simulated seed in a thousand fails. In `pipelines`, that can be [the known limit](bugs/a-power-cut-after-a-pause-ended-holds-early.md) of a power cut just after a pause. Each failure has been of a new or rare kind, and any change of timing deals the seeds anew. The planted bugs' control runs several hundred. A focused test can also stop catching its planted bug, if it did so by the luck of its timing.
 
 - A few [scripted tests](bugs/tests-that-held-under-one-seed.md) fail under some other seeds of their worlds.
 - `P8 answered`, if a transaction has [waited over 0.7 s](bugs/a-wait-left-no-time-for-a-failover.md) for its keys when a node is starved. No seed has shown that yet.
@@ -34,7 +34,7 @@ Delete each line when it is done. [Open bugs](open-bugs.md) has each bug that is
 - A new tester for the pulse, the piles, the script cache, and the removal of level 3.
 - No tester aimed at them, and some have had one reading: the fixes for closed links, late reads, an empty look ahead and eviction; [tails](bugs/last-writes-dropped-after-a-restart.md); the third of a timeout behind a slow command; waiters in convoys; the beats of 0.8 and 1.2 ms, offers of beats, and links that skip them; the scan's wait for all shared loans. Fills in turn, the lone node's witness and the table of ids have only been read, and the tests of fills were not seen to fail.
 - [A load for caches and pops](patches/caches-and-pops-load.patch) found two stale caches. Run it again with the check of promises.
-- [Wider than their causes](bugs/tests-that-were-eased.md#a-third-reading): `check/turns.go`, `check/outages.go`, and the excuses for a recovery and a slow disk. No seed runs a gateway's general way without beats.
+- No seed runs a gateway's general way without beats.
 - `packaging/baton.pgo` predates the short ways, but [a new one gained nothing](cost-of-links.md#what-did-not-pay).
 
 ## Speed

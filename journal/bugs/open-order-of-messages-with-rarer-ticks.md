@@ -9,6 +9,7 @@
 | e4f9a9eb, with `FlowRound` at 500 ms | 600, and an uncounted run of 16 minutes | The first below |
 | e4f9a9eb, with every spacing of whole rounds five times as long | 1,000 | None |
 | 9e11727b, with `FlowRound` at 500 ms | 650 | The second |
+| After v0.5.0, with `FlowRound` at 500 ms, publishers 2.5 times as busy, a fault every 150 or 300 ms, more moves and kills, and no calm | 2,700 | None |
 
 **By reading.** A tick does one thing for messages: it lists the parcels that have been posted. A later list only makes a new active post more of them again, which their stamps drop. So the rarer ticks probably only changed the schedule. Some runs at e4f9a9eb began at format level 3, which kept the order by rules of its own that have since been deleted. Nothing shows that the failure was there.
 
