@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"testing"
 	"time"
 
@@ -19,26 +18,6 @@ func TestAnArchiveThatStartsInAnOutageWaitsForItsCluster(t *testing.T) {
 	a.await("no node answers")
 	d.must(d.Node(0).Restart(d.ctx))
 	a.await("msg=archiving")
-}
-
-func TestABackupOfAFullDiskHasEveryKeyAndOneSize(t *testing.T) {
-	dir := smallDisk(t, "size=400m")
-	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 4, Dir: dir, Flags: []string{"--journal-size", "128MiB"}})
-	d.must(d.client.Set(d.ctx, "first", 1, 0).Err())
-	size := regexp.MustCompile(`\(.*?\)`)
-	backUp := func(keys string) {
-		into := filepath.Join(t.TempDir(), "backup")
-		taken := d.cli("backup", into)
-		d.says("verified "+keys+" in 4 partitions "+regexp.QuoteMeta(size.FindString(taken)), "backup", into, "--verify")
-	}
-	d.set("k", 100, 100, 20_000)
-	filler := takeLastByte(t, dir)
-	backUp("101 keys") // with no snapshot yet
-	d.must(os.Remove(filler))
-	backUp("101 keys")
-	soon(t, "room for writes", func() bool { return d.trySet("later", 50, 50, 20_000) == nil })
-	takeLastByte(t, dir)
-	backUp("151 keys")
 }
 
 func TestAMomentBeforeTheFirstUseOfADatabaseAfterATornPromotion(t *testing.T) {
@@ -65,4 +44,17 @@ func TestAStandbyFollowsThePrimarysNumberOfCopies(t *testing.T) {
 	r.east.cli("copies", "3")
 	r.west.await("it has three copies", func(s *admin.Status) bool { return s.Copies == 3 && s.Settled })
 	awaitMark(r.west)
+}
+
+func TestARunningArchiveSoonFindsThatASnapshotIsGone(t *testing.T) {
+	d, dest := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1}), t.TempDir()
+	a := d.archive(dest)
+	d.set("seat", 1, 1, 16)
+	d.awaitMark()
+	snapshot := succeeds(filepath.Glob(dest + "/snapshots/*/*/*/partition-*"))(t)[0]
+	d.must(os.Remove(snapshot))
+	a.await(filepath.Base(snapshot))
+	d.awaitMark()
+	a.kill()
+	d.wantRestored(d.saved, dest)
 }

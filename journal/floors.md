@@ -20,7 +20,7 @@ A forced recovery ends it by its epoch alone, so a late report from a deposed ac
 | How they reach the controller | In reports, in a message of their own, or with the totals | With the totals, whose rounds already go through the voters. A changed report costs a decision, which at 1,000 nodes would be 200 more a second. A message of their own would need its own relay and resends. |
 | Which are sent | Those that moved, or all | All, at about 11 bytes each. So nothing is owed after a lost round or a new controller. Only those that moved are logged. |
 | How often they are logged | Every 5 s, or by a budget | Each second, or 25 ms for each voter, with at most 200,000 floors over all voters. With 101 voters that is 1,980 floors, about 22 KB, each 2.5 s. 16,384 busy partitions then take 21 s to go round. |
-| Refused writes | Every branch's start, or only changes of active | The last four changes of active. An active that keeps its role abandons nothing. The kept copy is cut before the first that it has missed. |
+| Refused writes | Every branch's start, or only changes of active | The last four changes of active. An active that keeps its role abandons nothing. The kept copy is cut before the first that it has missed, or at its saved point if that one may be forgotten. |
 
 These figures are worked out, and not measured on machines. In the simulator an idle cluster logs nothing, and a busy one an entry a second (`TestFloorsCostAnIdleClusterNothingAndABusyOneNoMaps`).
 An active notes its saved point at its tick, so a write does nothing more. Each voter makes one more small sync a second.

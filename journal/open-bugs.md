@@ -92,9 +92,8 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | Old consumers get whole bitmaps, or stop at a stream | `whole_bitmap_for_each_bit.py`, `consumers/redis_stream_*.py` | [Argued](bugs/consumer-stopped-at-an-unsupported-change.md) |
 | A failing sink gets a list as one batch | `…ASinkThatKeepsFailing` | No |
 | A stream is silent for a dead node's history | `…AStreamIsSilent` | No; a choice |
-| An archive's lost marks pass for good | `archive/marks_outlive_*.py` | In part |
+| An archive's lost marks pass for good | `archive/marks_outlive_*.py` | [In part](bugs/marks-outlived-a-damaged-object.md) |
 | An old archiver stops marking | none | [Argued](bugs/an-archiver-outlasted-an-upgrade.md); later ones exit |
-| Sets of snapshots pile up | none | [In part](bugs/open-gaps-pile-up-snapshots.md) |
 | A promotion rewinds names, and failing back copies all | none | [No](standby.md#what-is-left) |
 | **Speed** | | |
 | An archive leaves its link idle | `keepup/archive_leaves_its_link_idle.py` | A trial with 64 readers was quicker, in nearly three times the memory |

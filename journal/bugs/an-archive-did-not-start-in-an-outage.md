@@ -6,8 +6,8 @@
 
 **Cause.** It waited out every outage but one at its start.
 
-**Fix.** It logs that it waits, and does so while no node answers or none knows the databases. A refusal still ends it.
+**Fix.** It logs that it waits, and ends only at a refusal, at addresses of two clusters, or at a level that it does not know. A first version waited only while no node answered. Its test failed once on busy cores, at a node that was still loading.
 
-**Test.** `TestAnArchiveThatStartsInAnOutageWaitsForItsCluster`.
+**Tests.** `TestAnArchiveThatStartsInAnOutageWaitsForItsCluster` and `TestAnArchiverWaitsForANodeThatIsStartingButNotForARefusal`.
 
 **Cost.** A mistyped address gives a warning, and no exit.

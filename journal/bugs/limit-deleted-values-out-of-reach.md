@@ -18,6 +18,8 @@ No rule can do better: the node hears nothing in either case, and must erase the
 
 The record that holds the value is itself the last copy of an acknowledged write, which only the operator may give up. And a value that is deleted later, in the recovered cluster, would stay among the orphan's keys all the same.
 
+Tails do go by age. Doing that to an orphan would delete, unasked, the only copy of any number of acknowledged writes, and so trade this bug for a worse one.
+
 `e2e/known/access/deleted_value_stays_in_an_orphan.py` is expected to fail.
 
 ## A file system that copies on write

@@ -4,6 +4,8 @@
 
 **Cause.** An active logs a write and is deposed. Once it sees a saved branch without the write, it answers `MOVED`. If every copy with that branch is then lost, and `baton recover` goes on from an image of the disk in between, the write is back.
 
+**Forgotten turns.** The voters keep four changes of active. An image from before five was cut at the oldest that they had, which is too late, so the write came back in all three seeds of that test. Such a copy is now cut at the last record that it knows to be saved, and sets the rest aside as a tail. That can cost it two acknowledged writes, which `recover` names. Keeping more turns would only move the limit, and each voter is sent all of them with a map.
+
 The image is the same whether the write was later acknowledged or refused. So no rule at the recovery can be right in both cases, unless something else has survived to tell them apart.
 
 | Attempt | Outcome |

@@ -10,7 +10,7 @@ The same holds for a majority of the voters and their map.
 
 | Design | Why not |
 |---|---|
-| Wait for all three | One node that a power cut kills would stop its partitions until an operator came, and three old disks would pass all the same. |
+| Wait for all three | [Built](../patches/wait-for-the-whole-set.patch). The case then held in two of its three seeds. But after a plain power cut, one node that stayed down stopped its partition, and `TestAPowerCutLeavesOnlyASmallTailAndStatusNamesItUntilItIsMoved` failed for that. It was not kept, since that takes one ordinary fault. Three old disks would pass all the same. |
 | Record each write outside its set too | That is one more copy. |
 | Wait for the third node if it is up | [Built](old-disks-outran-a-current-one.md). It cannot help while that node is away. |
 

@@ -12,4 +12,4 @@
 
 **Cost.** An archiver reads up to about 9 GiB a day from its store, and more if `--keep` is under 40 minutes.
 
-**What remains.** An object can be lost just after any check, so some window must stay. The two cases `e2e/known/archive/marks_outlive_*` show it.
+**What remains.** An object can be lost just after any check, so some window must stay. To close it for damage, every mark would have to read all that it needs. `e2e/known/archive/marks_outlive_a_damaged_snapshot.py` shows it.

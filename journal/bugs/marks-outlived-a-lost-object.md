@@ -6,8 +6,8 @@
 
 **Cause.** An archiver checked only what each new mark added.
 
-**Fix.** It also looks for all that the newest mark needs: at its start, and then every ten minutes or quarter of `--keep`. Anything missing is a gap. Marks until then are still reported.
+**Fix.** It also looks for all that the newest mark needs: at its start, and then every ten intervals, for at most a twentieth of its time. Anything missing is a gap. Marks until then are still reported. At first it looked only every ten minutes, when it also reads some objects.
 
-**Test.** `TestAnArchiveFindsThatAnOlderObjectIsGone`.
+**Tests.** `TestAnArchiveFindsThatAnOlderObjectIsGone` and `TestARunningArchiveSoonFindsThatASnapshotIsGone`.
 
 **Cost.** An archiver reads each mark since the snapshots once, keeps its bundles' names in memory, and lists those folders each time.

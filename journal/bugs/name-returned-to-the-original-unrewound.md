@@ -20,3 +20,5 @@ A first fix had only that note, for the process's own partitions. Its tester (a 
 Take two runs again. In both, the original stops, the first process freezes, the original starts from its files, and a second process starts. In one, a restore fed the sink before the freeze. Only the frozen process and the sink know of that. The first sends nothing, and a sink tells nothing of what it holds, so the original and the second process see the same in both runs.
 In the run with no restore, the second process is promised the partitions after 3 s, with no rollback, and the first may never wake. So it delivers in both. `e2e/known/new_process_skips_after_a_restore_is_given_up.py` shows it.
 A first process that is not frozen leaves the same gap for as long as it takes to go over. Holding every name back after each restart of a whole cluster would narrow that, but no wait closes it.
+
+A second reader (a model) checked both proofs, and found no gap. Both rest on a name keeping nothing outside the cluster. With a position file the first case holds, as its control shows.

@@ -11,3 +11,5 @@
 **Cost.** After an outage of a whole set, such a message can leave 64 ms later.
 
 **What is left.** A message is still dropped if it was on its way when the home failed, or its own partition has had a role change since. The lost log may have published it, and nothing that survives says so. Taking all old mail was tried: it repeats acknowledged messages behind later ones, as the planted bug `recovered-home-takes-old-mail` does. `TestKnownIssueARecoveryDropsAMessageThatWasOnItsWay` shows the limit.
+
+A promotion has no mail that is provably unsent. Take a message that is in an outbox at the mark. In one run the primary then publishes it, and in another it fails first. The standby has the same logs in both, and must not repeat it in the first.

@@ -11,7 +11,7 @@ import (
 //
 // A step that begins now follows the newest marks, so only a stalled one can still add a mark that needs any. That either
 // follows the whole mark, whose next number is therefore spared, or takes up a set. In that case its manifest was stored
-// before the step began, and nothing is deleted from that set on.
+// before the step began. That set is spared, and so are all marks and records from it on.
 func pruneAbandoned(ctx context.Context, store objects.Store, cluster string, parallel int) error {
 	forks, err := newestMarks(ctx, store)
 	if err != nil || len(forks) == 0 || !forks[0].Early {
@@ -25,6 +25,7 @@ func pruneAbandoned(ctx context.Context, store objects.Store, cluster string, pa
 	if err != nil || spared == 0 {
 		return err
 	}
+	whole, firstNeeded := map[int64]bool{}, first
 	for name, err := range store.List(ctx, snapshotsFolder, numbered(snapshotsFolder, first)) {
 		n := numberOf(snapshotsFolder, name)
 		if err != nil {
@@ -33,15 +34,15 @@ func pruneAbandoned(ctx context.Context, store objects.Store, cluster string, pa
 			break
 		}
 		if n != 0 && strings.Contains(name, "/"+manifestName) {
-			first = min(first, n-1)
+			whole[n], firstNeeded = true, min(firstNeeded, n-1)
 		}
 	}
 	for _, folder := range []string{marksFolder, plansFolder, recordsFolder, snapshotsFolder} {
-		end := first
+		end, keeps := firstNeeded, func(n int64) bool { return n <= spared || whole[n] }
 		if folder == plansFolder || folder == snapshotsFolder { // a set has the number of the mark after it
-			end++
+			end = first + 1
 		}
-		if err := deleteBetween(ctx, store, folder, spared, end, parallel); err != nil {
+		if err := deleteBelow(ctx, store, folder, end, keeps, parallel); err != nil {
 			return err
 		}
 	}

@@ -24,6 +24,8 @@ type audit struct {
 	round  int64
 	next   int   // the object whose bytes are read next
 	weight int64 // of all objects, in the last round
+	// onlyLists says that this round reads nothing that an earlier one has, and so finds only what is missing.
+	onlyLists bool
 }
 
 // needs is what a mark adds to those of the one before.
@@ -37,12 +39,18 @@ type lostSet struct {
 	cause     error
 }
 
+// keepOn reads objects only now and then, since a bucket charges for that. In between it lists them, for a twentieth of the time at most.
 func (u *audit) keepOn(ctx context.Context, o ArchiveOptions) {
-	for ctx.Err() == nil {
-		if err := u.checkNewest(ctx); err != nil && ctx.Err() == nil {
+	const idleShare = 20
+	for readAt := time.Now(); ctx.Err() == nil; {
+		began := time.Now()
+		if u.onlyLists = began.Before(readAt); !u.onlyLists {
+			readAt = began.Add(min(o.Keep/4, 10*time.Minute))
+		}
+		if err := u.checkNewest(ctx); err != nil && ctx.Err() == nil && !u.onlyLists {
 			o.Log.Warn("the archive's older objects cannot be checked", "cause", err)
 		}
-		_ = client.Pause(ctx, min(o.Keep/4, 10*time.Minute))
+		_ = client.Pause(ctx, max(min(idleMarks*o.Every, time.Until(readAt)), min(idleShare*time.Since(began), 10*time.Minute, o.Keep/4)))
 	}
 }
 
@@ -63,8 +71,8 @@ func (u *audit) checkNewest(ctx context.Context) error {
 			u.loss.Store(&lostSet{l.Snapshots, cause})
 			return nil
 		}
-		if cause = u.check(ctx, l); cause == nil {
-			return nil
+		if cause = u.check(ctx, l); cause == nil || u.onlyLists && !isLost(cause) {
+			return cause
 		}
 	}
 }
@@ -84,7 +92,7 @@ func (u *audit) check(ctx context.Context, last *link) error {
 	if err := u.checkFrom(ctx, marksFolder, last.From, marks); err != nil {
 		return err
 	}
-	if err := u.checkFrom(ctx, recordsFolder, last.From, namesOf(bundles)); err != nil {
+	if err := u.checkFrom(ctx, recordsFolder, last.From, namesOf(bundles)); err != nil || u.onlyLists {
 		return err
 	}
 	for _, p := range set.partitions() {
@@ -106,10 +114,12 @@ func (u *audit) walk(ctx context.Context, last *link) (marks []string, bundles [
 			delete(u.known, n)
 		}
 	}
-	u.round++
+	if !u.onlyLists {
+		u.round++
+	}
 	rounds := (last.Name.Number-last.From)/auditMarks + 1
 	for n := last.Name; n.Number >= last.From; n = u.known[n].previous {
-		if _, read := u.known[n]; !read || n.Number%rounds == u.round%rounds {
+		if _, read := u.known[n]; !read || !u.onlyLists && n.Number%rounds == u.round%rounds {
 			l, err := readLink(ctx, u.store, n)
 			if err != nil {
 				return nil, nil, err

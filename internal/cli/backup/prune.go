@@ -43,7 +43,7 @@ func prune(ctx context.Context, store objects.Store, cluster string, o ArchiveOp
 		if first, err = lowerToPins(ctx, store, first, nowMs); err != nil {
 			return err
 		}
-		if err := deleteBetween(ctx, store, folder, 0, first, o.Parallel); err != nil {
+		if err := deleteBelow(ctx, store, folder, first, func(int64) bool { return false }, o.Parallel); err != nil {
 			return err
 		}
 	}
@@ -100,13 +100,13 @@ func lowestFrom(ctx context.Context, store objects.Store, cluster string, forks 
 	return first, nil
 }
 
-// deleteBetween spares both numbers.
-func deleteBetween(ctx context.Context, store objects.Store, folder string, after, first int64, parallel int) error {
+// deleteBelow deletes the objects with numbers below first, but for those that it keeps.
+func deleteBelow(ctx context.Context, store objects.Store, folder string, first int64, keeps func(int64) bool, parallel int) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallel)
 	for name, err := range store.List(ctx, folder, numbered(folder, first)) {
 		group.Go(func() error {
-			if n := numberOf(folder, name); err != nil || n <= after || n >= first {
+			if n := numberOf(folder, name); err != nil || n == 0 || n >= first || keeps(n) {
 				return err
 			}
 			return store.Delete(ctx, name)

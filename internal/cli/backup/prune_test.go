@@ -128,7 +128,7 @@ func TestALateMarkWithALowNumberIsKept(t *testing.T) {
 var cutTwice = []madeMark{{1, 1, true}, {2, 2, false}, {3, 2, false}, {4, 4, true}, {5, 4, true}, {6, 6, true}, {7, 6, true}, {8, 8, true}}
 
 func TestSetsThatGapsCutOffAreDeletedUnlessAStalledMarkMayListOne(t *testing.T) {
-	for manifest, want := range map[int64][]int64{2: {2, 4, 9}, 7: {2, 4, 7, 8, 9}, 5: {2, 4, 5, 6, 7, 8, 9}} {
+	for manifest, want := range map[int64][]int64{2: {2, 4, 9}, 7: {2, 4, 7, 9}, 5: {2, 4, 5, 9}} {
 		store := madeArchive(t, cutTwice...)
 		for _, name := range []string{madeSnapshot(5), madeSnapshot(7), madeSnapshot(9), numbered(snapshotsFolder, manifest) + "set/manifest-x"} {
 			if err := objects.Write(t.Context(), store, name, nil); err != nil {
@@ -137,6 +137,11 @@ func TestSetsThatGapsCutOffAreDeletedUnlessAStalledMarkMayListOne(t *testing.T) 
 		}
 		if sets := setsAfterPruning(t, store, time.Hour); !slices.Equal(sets, want) {
 			t.Errorf("with a manifest in set %d, the sets %v are left", manifest, sets)
+		}
+		for number := manifest - 1; manifest > 2 && number <= 8; number++ {
+			if marks, err := listPrefix(t.Context(), store, numbered(marksFolder, number)); len(marks) == 0 {
+				t.Errorf("with a manifest in set %d, mark %d is gone: %v", manifest, number, err)
+			}
 		}
 	}
 }

@@ -77,8 +77,8 @@ func findCluster(ctx context.Context, c *client.Client) (*client.Client, *admin.
 	status, err := c.StatusOfAllDatabases(ctx)
 	if err == nil && len(status.Partitions) == 0 {
 		err = fmt.Errorf("the cluster has no partitions yet: %s", client.Describe(status, nil))
-	} else if err == nil {
-		err = status.CheckLevel()
+	} else if err == nil && status.CheckLevel() != nil {
+		err = lasting{status.CheckLevel()}
 	}
 	return c, status, err
 }

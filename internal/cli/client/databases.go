@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -12,9 +11,6 @@ import (
 
 // databasesPatience is far above an election, or a passing cut.
 const databasesPatience = 30 * time.Second
-
-// ErrDatabasesUnknown lasts until more nodes are up.
-var ErrDatabasesUnknown = errors.New("no node can tell which databases are in use")
 
 // StatusOfAllDatabases is Status for a caller that must miss no database. A node that is cut off has an old
 // list of them, so it turns to the cluster's other nodes, and fails if none of those can be sure either.
@@ -30,7 +26,7 @@ func (c *Client) StatusOfAllDatabases(ctx context.Context) (*admin.Status, error
 	}
 	for giveUpAt := time.Now().Add(databasesPatience); !listsAllDatabases(status); {
 		if time.Now().After(giveUpAt) {
-			return nil, fmt.Errorf("%w: %s", ErrDatabasesUnknown, Describe(status, nil))
+			return nil, fmt.Errorf("no node can tell which databases are in use: %s", Describe(status, nil))
 		}
 		if err := Pause(ctx, pollEvery); err != nil {
 			return nil, err

@@ -20,6 +20,8 @@ type Answer struct {
 	Branch    record.BranchID
 	record.Point
 	Damaged bool
+	// Saved is the last record that it knows to be saved. An earlier release leaves it out.
+	Saved record.Point `cbor:",omitzero"`
 	// The times of its log's last restore or forced recovery, and of its last saved record. Both are 0 if it has had none.
 	LossMs, EndMs int64 `cbor:",omitempty"`
 	// Recoveries are the latest that its log has been through.

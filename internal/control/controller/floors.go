@@ -104,12 +104,17 @@ func (d *draft) outdated(a answer) bool {
 
 // abandonedFrom returns the turn beyond which a copy's log has only records that the partition went on without, if it
 // has any. One from before the last forced recovery may have had them saved, so it keeps them.
+//
+// If the copy has missed more turns than are kept, the first may have been anywhere past its saved point.
 func (d *draft) abandonedFrom(a answer) (_ partmap.Turn, found bool) {
-	epoch := a.Branch.Epoch()
-	for _, t := range d.floorOf(a.Partition).Turns {
-		if t.Epoch > epoch {
-			return t, t.Index <= a.Index && epoch >= d.m.ForcedEpoch(a.Partition)
-		}
+	epoch, turns := a.Branch.Epoch(), d.floorOf(a.Partition).Turns
+	k := slices.IndexFunc(turns, func(t partmap.Turn) bool { return t.Epoch > epoch })
+	if k < 0 {
+		return partmap.Turn{}, false
 	}
-	return partmap.Turn{}, false
+	t := turns[k]
+	if k == 0 && len(turns) == partmap.KeptTurns && t.Epoch > epoch+1 && a.Saved.Index != 0 {
+		t.Index, t.Seq = a.Saved.Index+1, a.Saved.Seq
+	}
+	return t, t.Index <= a.Index && epoch >= d.m.ForcedEpoch(a.Partition)
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -153,6 +154,12 @@ func TestAForcedRecoveryFromOldDisksEndsTheFloor(t *testing.T) {
 }
 
 func TestAForcedRecoveryRevivesNoRefusedWrite(t *testing.T) {
+	for _, moves := range []int{0, partmap.KeptTurns} {
+		t.Run(fmt.Sprint(moves, " more changes of active"), func(t *testing.T) { recoverAfterARefusal(t, moves) })
+	}
+}
+
+func recoverAfterARefusal(t *testing.T, moves int) {
 	playDisaster(t, setAmongSeven, func(c *cluster) {
 		old := c.active()
 		shopper := c.call(old).send("SET seat free").expect("+OK")
@@ -166,6 +173,12 @@ func TestAForcedRecoveryRevivesNoRefusedWrite(t *testing.T) {
 		c.eachLink(old, c.world.Heal)
 		shopper.expect("-MOVED")
 		c.expect(c.settle())
+		for range moves {
+			to := c.membersOfFirst()[1]
+			c.call(c.active()).send("INCR sold").expect(":")
+			to.ask(admin.Request{Op: admin.OpMove, Node: to.Name()}, func(_ any, err error) { c.expect(err) })
+			c.expect(c.await("the move", roleLimit, func() bool { return c.active() == to && to.answersReads(0) }))
+		}
 		c.expect(c.pass(floorTime))
 
 		for _, s := range c.membersOfFirst() {

@@ -15,12 +15,12 @@ func TestOneWrongClockBeforeAPowerCutAndAnotherAfterItEndNoHold(t *testing.T) {
 				before.JumpWall(-by)
 				c.expect(c.pass(15 * time.Second))
 				given := c.world.Now()
-				c.askActive("+OK", "SET hold ann EX 60")
+				c.askActive("+OK", "SET hold ann EX 120")
 				c.stopAllFor(5*time.Second, func() {
 					before.JumpWall(by)
 					after.JumpWall(by)
 				})
-				c.expectLife(c.call(c.active()), "hold", given, time.Minute)
+				c.expectLife(c.call(c.active()), "hold", given, 2*time.Minute)
 			})
 		})
 	}
