@@ -1,4 +1,4 @@
-//go:build interop
+//go:build linux && interop
 
 package e2e_test
 
