@@ -65,6 +65,9 @@ func (t *Turns) Crowd() int { return max(Crowd/t.Config.Workers, leastCrowd) }
 // MayRefuse is false for a while after a fault, and if refusing is turned off.
 func (t *Turns) MayRefuse() bool { return t.Config.RefuseAfter > 0 && t.Now >= t.Overload.ExcusedUntil }
 
+// CrowdIsBehind reports an overload that no fault excuses.
+func (t *Turns) CrowdIsBehind() bool { return t.MayRefuse() && t.Now < t.Overload.CrowdedUntil }
+
 // Excuse is called when requests that a fault has held up for so long are answered again.
 // It had not begun before some time.
 func (t *Turns) Excuse(fault time.Duration, began host.Instant) {

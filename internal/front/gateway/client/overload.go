@@ -34,6 +34,12 @@ func (c *client) startsTooLate(q *queue.Queue, win *admit.Window, st *step) bool
 	return c.changesAnything(st) && c.due().Sub(c.worker.Now) < q.TimeNeeded(win)
 }
 
+// isLateInACrowd is startsTooLate for a command that passes no window, such as a bundle's member.
+func (c *client) isLateInACrowd(st *step) bool {
+	w := c.worker
+	return w.turns.CrowdIsBehind() && c.changesAnything(st) && c.due().Sub(w.Now) < w.AnswerTime()
+}
+
 // changesAnything reports whether a command may write or publish.
 func (c *client) changesAnything(st *step) bool {
 	return c.mayWrite(st) || st.spec.Publishes() || c.multi.Open() && c.multi.request.MayPublish

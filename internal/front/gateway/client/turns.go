@@ -39,6 +39,8 @@ func (c *client) admit(st *step) verdict {
 		if v := c.pass(q, win, st, weight, inTurn); v != starts {
 			return v
 		}
+	} else if q == nil && c.isLateInACrowd(st) && c.turnAway(st) == overloads {
+		return overloads
 	}
 	c.spend(st, weight)
 	return starts
