@@ -16,12 +16,12 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | A stop cuts a pipeline that has a gap, or trickles | `…ADrainCutsAPipeline` (two) | [Yes](bugs/open-a-stop-cuts-a-pipeline-with-a-gap.md) |
 | A connection that has written is closed for memory | `…AConnectionThatHasWritten` | [In part](bugs/oversized-request-repeated-earlier-writes.md) |
 | A promotion loses writes, and the old primary serves on | `both_regions_sell_a_seat.py` | No; a switchover is not built |
-| A full disk or a limit on age trims those writes before they are listed | none | [In part](bugs/a-budget-trimmed-a-promotions-lost-writes.md); the rest is a choice |
+| A full disk or a limit on age trims those writes before they are listed | `age_trims_a_promotions_lost_writes.py` | [In part](bugs/a-budget-trimmed-a-promotions-lost-writes.md); the rest is a choice |
 | One partition's outage stops a standby's mark | `one_partition_stops_a_standbys_mark.py` | [Argued](bugs/a-slow-node-aged-the-mark.md) |
 | A standby falls behind at half its link | `keepup/standby_falls_behind_at_half_its_link.py` | A trial patch reached 56% of the link, from 44% |
 | Two old disks lose writes | `…TwoDisksFromAMomentAgo` | [Yes](bugs/limit-two-old-disks.md) |
 | Old disks under most voters, a lone node or a clone | `lone_voters_old_disk.py`, `clone_out_of_reach.py` | [Argued](bugs/limit-clones-and-lone-disks.md) |
-| A cut at damage on a full disk sets nothing aside | none | [In part](bugs/salvage-erased-what-followed-the-damage.md) |
+| A cut at damage or a mark on a full disk sets nothing aside | `…ASalvageOnAFullDisk` | [In part](bugs/salvage-erased-what-followed-the-damage.md) |
 | A recovery or promotion drops a message | `…ARecoveryDropsAMessage` | [Argued](bugs/recovered-home-dropped-waiting-mail.md) |
 | Keys expire early after a pause that stopped a clock | none | [In part](bugs/a-power-cut-after-a-pause-ended-holds-early.md) |
 | A jump of Redis's clock, or a policy that is changed back, goes unnoticed | none | [In part](bugs/moving-checked-one-shards-clock.md) |
@@ -37,7 +37,7 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | An undeclared key or a flush is invalidated after the reply | `…AScriptsUndeclaredKey` | [In part](bugs/some-writes-pass-their-invalidations.md) |
 | A gateway that goes back keeps a cache stale | none | No |
 | Level 4 tears bare commands, and leaves large writes in doubt | `…AtLevel4` | Fixed at level 5 |
-| Tokens are higher on the old primary with no name, or in a new database | none | [In part](bugs/an-old-primary-gave-higher-tokens.md) |
+| Tokens are higher on the old primary with no name, or in a new database | `new_database_has_higher_tokens_*.py` | [In part](bugs/an-old-primary-gave-higher-tokens.md) |
 | A moment without an archive is uneven | `archive/busy_moment_*.py` | [Yes](bugs/open-moment-without-an-archive-follows-clocks.md) |
 | **Access** | | |
 | A word's hash is guessed freely; guesses block other passwords | `hashed_word_is_guessed_freely.py`, `guesses_block_right_password.py` | [Yes](bugs/long-phrases-were-guessed-freely.md) |

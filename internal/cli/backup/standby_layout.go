@@ -17,6 +17,9 @@ import (
 // keepLayout gives the standby the primary's number of copies, and moves those that would overfill a node.
 // Shipping goes on whatever comes of it.
 func (s *shipper) keepLayout(ctx context.Context, primary, standby *admin.Status) {
+	if primary.Controller == "" { // the node that answered may have an old map
+		return
+	}
 	var requests []admin.Request
 	if standby.Copies != primary.Copies || standby.MinCopies != primary.MinCopies && standby.Settled { // until then it may be rising
 		requests = []admin.Request{{Op: admin.OpCopies, Copies: primary.Copies, MinCopies: primary.MinCopies}}

@@ -110,7 +110,7 @@ func TestAShipperMovesOnlyCopiesThatWouldOverfillANodeOfTheStandby(t *testing.T)
 		"all fit":        {[]int64{49, 1, 49, 1}, map[string]int64{"a": 98, "b": 2}},
 		"none would":     {[]int64{70, 70, 70, 1}, map[string]int64{"a": 140, "b": 71}},
 	} {
-		primary := &admin.Status{Copies: 1, MinCopies: 1}
+		primary := &admin.Status{Controller: "e", Copies: 1, MinCopies: 1}
 		for p, size := range c.mebibytes {
 			primary.Partitions = append(primary.Partitions, admin.Partition{ID: p, MemoryBytes: size << 20})
 		}

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync/atomic"
+	"syscall"
 
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/clock"
@@ -67,6 +68,10 @@ func (k *Keeper) SetTailAside(c *partition.Copy) error {
 		return err
 	}
 	err = k.setAside(&s.Orphan, k.disk, func(w *history.OrphanWriter) error { return k.addRecords(w, s.Records, func(int) {}) })
+	if s.PastMark && errors.Is(err, syscall.ENOSPC) {
+		k.Log.Error("the disk has no room to set aside the changes past the mark", "partition", c.ID(), "after", s.Orphan.Kept, "through", s.Orphan.Last.Seq)
+		err = nil
+	}
 	s.Finish(err == nil)
 	k.tails.listed.Store(false)
 	return err

@@ -139,9 +139,11 @@ func (c *Copy) abandon(keep record.Index, t *Tick) bool {
 
 // SettingAside is an orphan that is being written to a file: a snapshot, and the records that go with it.
 type SettingAside struct {
-	Keys     *Snapshotting // nil for a tail
-	Orphan   history.Orphan
-	Records  []Extent
+	Keys    *Snapshotting // nil for a tail
+	Orphan  history.Orphan
+	Records []Extent
+	// PastMark says that it is a promotion's tail. The operator has given those changes up, and wants service at once.
+	PastMark bool
 	copy     *Copy
 	recovery upkeep.Recovery
 }
@@ -175,6 +177,8 @@ func (c *Copy) StartTail() (*SettingAside, error) {
 	if s == nil {
 		return nil, ErrSpoiled
 	}
+	m := c.env.view.Load()
+	s.PastMark = c.lead != nil && m != nil && m.Reign.Forks(l.Branch.ID.Epoch())
 	next := firstAfter(l, s.Orphan.Kept)
 	_, s.Orphan.Base.TimeMs = l.At(min(next, l.Last.Index))
 	s.readFrom(next)

@@ -34,3 +34,18 @@ func TestAPromotionSetsTheRecordsPastItsMarkAside(t *testing.T) {
 		t.Errorf("with a mark at change %d, it has set aside %v", marked, setAside)
 	}
 }
+
+func TestAPromotionServesThoughItsTailHasNoRoom(t *testing.T) {
+	east, west := loaded(t)
+	marked := east.written
+	east.save(east.set...)
+	west.push(east, 0)
+	west.settle(west.nodes...)
+	disk := west.set[0].machine.Disk()
+	disk.Capacity = disk.Used()
+	west.promote()
+	west.set[0].HearMap(west.current)
+	west.run(30, west.nodes...)
+	want(t, "the epoch that has opened", west.set[0].Marks().Opened, west.current.Entries[0].Epoch)
+	want(t, "the value", west.value(), marked)
+}
