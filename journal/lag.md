@@ -25,6 +25,7 @@ Each row includes those above it.
 | Fewer reports and repeated answers | 2 | 1, 1 | 17, 21 |
 | Trials, freezes and the watchdog follow it too | 2 | 3, 2 | 25, not in 27 |
 | A lag that fades over 10 s, and a pulse that is borne for three | 3 | 1, 1, 1 | 20, 16, 19 |
+| The code that landed | 3 | 1, 1, 1 | 13, 13, 14 |
 
 The first four rows were traced, which costs time. We first went by the last round trips alone. A voter's then ranged from 0.5 to 6 s within one run, and those that had just measured little gave up a controller that was pausing for 5.
 

@@ -50,13 +50,11 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | **Outages and delays** | | |
 | A fill hangs for a move, with no spare, or from the only copy | none | [In part](bugs/stuck-fill-kept-a-partition-out.md#while-the-partition-serves) |
 | A node with a slow network is left behind, and then needed | none | [In part](bugs/a-slow-node-was-left-behind-and-then-needed.md): slow disks and processors follow |
-| A node out of descriptors is not replaced | `node_out_of_descriptors_is_never_replaced.py` | No |
 | A copy with no room holds up a drain | none | [No; a choice](bugs/a-short-disk-flapped-roles-and-gave-history-up.md) |
 | A burst fails a live node over | `burst_fails_a_live_node_over.py` | [Yes](pulse.md) |
-| Nodes without a vote are failed with their upstream | `scale/nodes_without_a_vote_*.py` | [Yes](bugs/nodes-without-a-vote-are-failed-with-their-upstream.md); the patch held in one run of two |
 | Restarts beside dead voters stop the cluster | `two_of_three_restart_beside_a_dead_node.py`, `restart_stops_a_bare_majority.py` | Yes |
 | Starved large clusters are slow, and change controller | `…AStreamWaitsOverFive`, `…StarvedNodesKeepChanging` | [Yes](fleet.md) |
-| There, a dead controller's partitions wait | `scale/a_successor_is_deposed_*.py` | A trial patch still needed 30 s |
+| There, a dead controller's partitions wait | `scale/starved_controller_*.py` | [In part](lag.md): 13 to 20 s, from over 50 |
 | A half-starved node is never found slow | `…ANodeWhoseWorkersAlone` | Yes |
 | Direct clients wait for a frozen node | `frozen_node_holds_a_direct_client.py` | No |
 | **Needless errors** | | |
@@ -71,7 +69,6 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | Unread replies cost refusals or doubt | `…AWriteWhoseLongReply` | No; [a fix's price](bugs/shed-client-sent-its-writes-again.md) |
 | A transaction that has waited meets an outage | `…ATransactionThatWaitsForItsTurn` | [Yes](rivals-and-faults.md) |
 | An evicted id leaves a write in doubt | `…AWriteWhoseIDWasEvicted` | No |
-| `FLUSHALL` leaves other writes in doubt | `flushall_leaves_others_in_doubt.py` | No |
 | A bare write in doubt holds up healthy partitions | `…ABareWriteInDoubt` | [In part](many-links.md#a-bare-write-in-doubt) |
 | Stuck partitions hold back large writes | `stuck_partition_holds_back_large_writes.py` | No |
 | **Stalls and closed connections** | | |

@@ -13,7 +13,6 @@ Delete each line when it is done. [Open bugs](open-bugs.md) has each bug that is
   - 3,000 pipelined `MSET`s took 2.3 s, against v0.5.0's 1.5.
   - After a step of all clocks and a reboot, some partitions' `TIME` twice stayed seconds behind. Over a round trip of 250 ms no heartbeat's time counts, so no clock may start.
   - A seal or the way back seemed to create all 15 databases.
-- **Large clusters:** a killed controller's partitions wait; nodes without a vote are failed with their upstream.
 - **The checker** has [a few wide excuses left](bugs/the-checker-excused-too-much.md), and its new rules have had no second reader. No workload has a standby, and only the simulator's have tracking and eviction.
 - **[Deadlines](deadlines.md)** refuse a late write only when it is due, so one can still be left in doubt behind an outage or slow syncs.
 - **Costs to win back:** a supervised gateway now keeps every connection, which leaves the short way and has no quick refusals in an overload (not measured). [A replaced snapshot](bugs/a-power-cut-spoiled-removed-files.md) costs a second sync. Marks wait for the slowest node. Only [the plain on-sale](cost-of-the-fixes-since-v0.5.md) has been timed against v0.5.0 in turn.
@@ -56,7 +55,7 @@ About one simulated seed in a thousand fails. In `pipelines`, that can be [the k
 - With [the pulse](pulse.md), live nodes are [still failed over](fleet.md#4-the-controller) now and then on separate machines. That a node gives up its roles for a spent quota has been tested only in the simulator. One with 3% of a core left 23 writes in doubt.
 - At sixty nodes, [`churn` has no result](surges-with-faults.md#large-clusters) at full length, and `laggards` has one run. Of ten seeds on 105 starved nodes, two failed a live one over. Voters with no copies are not begun.
 - On sixty machines [the slowest nodes and uneven admission](where-the-time-goes.md#what-stands-in-the-way) hold the surge to 2.8M to 5.5M, [writes are left in doubt](fleet.md#writes-in-doubt) when two nodes fail or starve together, and [an archive falls behind](fleet.md#marks) at 1.5M. Their upgrade has not run on the last code.
-- [A thousand nodes](fleet.md#the-thousand) still fail live ones over and change their controller. One successor changed no roles for 25 s, which is not traced.
+- [A thousand nodes](fleet.md#the-thousand) failed live ones over and changed their controller. They have not run with [the lag](lag.md).
 - In a large cluster [packets are still the limit](sparse-links.md#what-stands-in-the-way), most of them on the gateways' links. Behind a narrow network [batches are still refused](bugs/a-batch-was-taken-for-a-flood.md) in a cluster of over eight nodes.
 - [Healing](fills-in-turn.md) met 2.5 times the disk's limit in two runs of three, at 2 GB a node. Adding a node takes 3.5 to 6.6 times, often with a write p99 of about 100 ms, which is not traced. On five separate machines neither got quicker. Drains have not been timed.
 

@@ -13,7 +13,7 @@
 
 **Fix.** Those waits follow [the lag](../../internal/control/README.md#noticing-a-failure), and the yardstick counts stalls of up to 1.2 s. Voters send only as often as they hear from the controller. A command is decoded once. The end of a term is logged.
 
-In the tester's case the first winner now stays, and no live node is failed over. **It still takes 16 to 20 s,** and [cannot take 5](../lag.md#why-not-five-seconds) with so little processor time.
+In the tester's case the first winner now stays, and no live node is failed over. **It still takes 13 to 20 s,** and [cannot take 5](../lag.md#why-not-five-seconds) with so little processor time.
 
 **Tests.** `TestManyStarvedNodesKeepTheirControllerAndReplaceItOnce` passes under eight seeds, and failed under five of them before. `TestAWaitingCommandIsDecodedOnce`.
 

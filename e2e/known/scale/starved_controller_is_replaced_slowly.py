@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The controller of 104 loaded nodes on two cores is killed, votes split, and each winner is deposed before its first command is committed."""
+"""The controller of 104 loaded nodes on two cores is killed. The election and two commits take its successor over 5 s."""
 
 from fleet import *
 from rig import *
