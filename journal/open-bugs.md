@@ -50,7 +50,7 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | **Outages and delays** | | |
 | A fill hangs for a move, with no spare, or from the only copy | none | [In part](bugs/stuck-fill-kept-a-partition-out.md#while-the-partition-serves) |
 | A node with a slow network is left behind, and then needed | none | [In part](bugs/a-slow-node-was-left-behind-and-then-needed.md): slow disks and processors follow |
-| A copy with no room holds up a drain | none | [No; a choice](bugs/a-short-disk-flapped-roles-and-gave-history-up.md) |
+| A copy with no room holds up a drain, if no node is spare | none | [In part](bugs/a-short-disk-flapped-roles-and-gave-history-up.md#a-drain-never-ended); the rest is a choice |
 | A burst fails a live node over | `burst_fails_a_live_node_over.py` | [Yes](pulse.md) |
 | Restarts beside dead voters stop the cluster | `two_of_three_restart_beside_a_dead_node.py`, `restart_stops_a_bare_majority.py` | Yes |
 | Starved large clusters are slow, and change controller | `…AStreamWaitsOverFive`, `…StarvedNodesKeepChanging` | [Yes](fleet.md) |
@@ -68,7 +68,7 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | Batches pass for a flood, and dead links for a crowd | none | In part, for [the first](bugs/a-batch-was-taken-for-a-flood.md) and [the second](bugs/closed-links-made-a-crowd.md) |
 | Unread replies cost refusals or doubt | `…AWriteWhoseLongReply` | No; [a fix's price](bugs/shed-client-sent-its-writes-again.md) |
 | A transaction that has waited meets an outage | `…ATransactionThatWaitsForItsTurn` | [Yes](rivals-and-faults.md) |
-| An evicted id leaves a write in doubt | `…AWriteWhoseIDWasEvicted` | No |
+| An evicted id leaves a write in doubt | `…AWriteWhoseIDWasEvicted` | [Argued](bugs/lanes-evicted-live-ids.md): it needs a format |
 | A bare write in doubt holds up healthy partitions | `…ABareWriteInDoubt` | [In part](many-links.md#a-bare-write-in-doubt) |
 | Stuck partitions hold back large writes | `stuck_partition_holds_back_large_writes.py` | No |
 | **Stalls and closed connections** | | |

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -173,6 +174,9 @@ func (m *member) Census(q agent.Question) *agent.Census {
 	}
 	c.Usage.DamagedFiles, _, _ = m.folder.scrubber.Counts()
 	c.Usage.LackingHistory, c.Usage.HistoryWarning = m.lackingHistory(), m.keeper.Backlog().Warning()
+	if c.Usage.LackingHistory > 0 && m.keeper.Crowded() {
+		c.Usage.HistoryWarning = cmp.Or(c.Usage.HistoryWarning, "its disk has no room for history that a named consumer needs")
+	}
 	c.Usage.LastTrims = m.lastTrims()
 	var noRoom bool
 	c.Usage.Orphans, c.Usage.Tails, noRoom = m.keeper.Orphans()

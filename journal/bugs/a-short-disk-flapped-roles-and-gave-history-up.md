@@ -32,6 +32,12 @@
 
 **Test.** `TestARestartedCopyStopsWantingThatOnceNoNameDoes`. Its first two forms passed without the fix, since one more trim also ends the search.
 
-## Left as it is
+## A drain never ended
 
-While one planned copy has no room for a name's history, a drain of another member waits: it had not ended after 90 s. The member that would leave holds that history, so this is the safe side. The manual says so.
+**How it showed.** While one planned copy had no room for a name's history, a drain of another member waited: it had not ended after 90 s. We first left that, since the member that would leave holds the history.
+
+**Fix.** The node reports that it has no room, and while a drained member waits, its copy gets [a stand-in, as a slow node's does](a-slow-node-held-up-anothers-drain.md). The partition has one more copy until that disk has room. Status says what the node lacks. To just let the member go would have left the history on a copy too few.
+
+**Test.** `TestADrainEndsBesideACopyWithNoRoomForANamesHistory`, which is simulated.
+
+**Left.** With no spare node the drain still waits. Reports have one more field, which v0.5.0 neither sends nor reads.

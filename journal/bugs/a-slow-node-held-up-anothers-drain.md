@@ -6,7 +6,7 @@
 
 **Cause.** A member left only once every planned node was a fit member, and the plan keeps a slow node. The drained member also counted as that node's stand-in. A drained active handed over only to the preferred node, and the tool waited for the whole cluster to settle.
 
-**Fix.** A stand-in meets the plan for the node that it stands in for, and a drained node is none. A drained active whose preferred successor is kept out takes another. The tool ends once the node is empty and every partition has its copies, if some node has a problem. The same holds beside a node that keeps failing or is cut off.
+**Fix.** A stand-in meets the plan for the node that it stands in for, and a drained node is none. Once there is a stand-in, a drained active hands over to any member that has its history. The tool ends once the node is empty and every partition has its copies, if some node has a problem. The same holds beside a node that keeps failing or is cut off.
 
 **Test.** `TestADrainEndsBesideASlowNode`. The tester's script holds.
 

@@ -99,7 +99,9 @@ func progress(req admin.Request, status *admin.Status) (line string, done bool) 
 	case admin.OpDrain:
 		// A cluster with a node down or kept out may not settle for a long time, and need not for this.
 		left := copiesOn(status, req.Node)
-		ails := slices.ContainsFunc(status.Nodes, func(n admin.Node) bool { return n.Problem != "" && n.LackingHistory == 0 && !n.Drained })
+		ails := slices.ContainsFunc(status.Nodes, func(n admin.Node) bool {
+			return !n.Drained && n.Problem != "" && (n.LackingHistory == 0 || n.HistoryWarning != "")
+		})
 		return fmt.Sprintf("%s left on %s", count(left, "copy"), req.Node), left == 0 && (status.Settled || t.Up < t.Nodes || ails && status.Complete)
 	case admin.OpMove:
 		return moveProgress(req, status)

@@ -92,7 +92,7 @@ type Usage struct {
 	Orphans int `json:"orphans,omitempty"`
 	// Tails counts those with a partition's last changes, which a restart, a promotion or damage cut off.
 	Tails int `json:"tails,omitempty"`
-	// HistoryWarning names a named consumer whose unread history is over the budget, or has taken half of its room.
+	// HistoryWarning names a named consumer whose unread history is over the budget, or has taken half of its room, or says that it has none.
 	HistoryWarning string `json:"history_warning,omitempty"`
 	LastTrims      []Trim `json:"last_trims,omitempty"` // one for each cause, since it started
 }

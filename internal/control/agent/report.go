@@ -34,7 +34,7 @@ func (a *Agent) report(now host.Instant) {
 		Profile: a.Profile, MapIndex: a.relevant, Stopping: a.holdings.stopping, Probed: a.probed, Surveyed: a.surveyed,
 		Opening: min(d.Opening, 1), Changing: d.Changing > 0,
 		Proposals: d.Proposals, Answers: d.Answers, Stalls: d.Stalls, Lacking: d.Lacking, Asking: d.Asking, Awaited: d.Awaited,
-		Full: a.Node.Full(), Starved: a.Node.Starved(), Ahead: a.ahead, Stamped: a.stamped(),
+		Full: a.Node.Full(), Starved: a.Node.Starved(), Crowded: len(d.Lacking) > 0 && a.Node.Crowded(), Ahead: a.ahead, Stamped: a.stamped(),
 		Loading: a.holdings.loading, StuckFills: d.StuckFills, Floors: a.firstFloors, Defers: true,
 	}
 	if a.view().Reign.Mirrors() {

@@ -50,6 +50,7 @@ type Report struct {
 	Lacking     []record.PartitionID `cbor:",omitempty"`
 	Full        admit.Shortage       `cbor:",omitempty"`
 	Starved     bool                 `cbor:",omitempty"` // its disk has lost its reserve
+	Crowded     bool                 `cbor:",omitempty"` // it has no room for what it is Lacking
 	Ahead       *Ahead               `cbor:",omitempty"`
 	Stamped     format.Level         `cbor:",omitempty"` // the level of its folder, while that is above its map's
 	Steps       bool                 `cbor:",omitempty"` // it is a standby's, and its clock would step to a new skew. That of v0.5.0 would not.

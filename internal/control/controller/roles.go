@@ -190,9 +190,10 @@ func (d *draft) wantedMembers(p record.PartitionID, e *partmap.Entry, fit []part
 
 func (d *draft) isDrained(m partmap.Member) bool { return d.m.Live(m) && d.m.Node(m.Node).Drained }
 
-func (d *draft) drainedMembers(e *partmap.Entry) (count int) {
+// toReplace counts the members that are fit, and for which a drain needs others all the same.
+func (d *draft) toReplace(p record.PartitionID, e *partmap.Entry) (count int) {
 	for _, m := range e.Set {
-		if d.isDrained(m) {
+		if d.isDrained(m) || d.holdsUpDrain(p, e, m.Node) {
 			count++
 		}
 	}
@@ -234,7 +235,7 @@ func (d *draft) pending(p record.PartitionID, e, next *partmap.Entry, fit, worki
 			coming++
 		}
 	}
-	wanted := max(short, min(coming+d.standIns(p, next), d.m.Copies-fit+d.drainedMembers(next)))
+	wanted := max(short, min(coming+d.standIns(p, next), d.m.Copies-fit+d.toReplace(p, next)))
 	if coming >= wanted {
 		return pending
 	}

@@ -268,13 +268,20 @@ func (d *draft) judgeStanding(n *partmap.Node, s *nodeState) {
 	n.Shunned = !n.Down && d.now < max(s.shunned.until, s.keptOut.until)
 }
 
-// needsStandIn reports that a planned node has long been slow, failing, or cut off from the active, or that its fill hangs.
+// needsStandIn reports that a planned node has long been slow, failing, or cut off from the active, or that it holds up
+// a fill or a drain.
 // The plan keeps such a node, so that its peers go on watching it, and it gets its copies back when it recovers.
 func (d *draft) needsStandIn(p record.PartitionID, e *partmap.Entry, id partmap.NodeID) bool {
 	s := d.state(id)
 	slow := d.outlastsGrace(s.slowSince) || s.slowSince != 0 && s.overdue
 	longCut := d.outlastsGrace(s.cutSince) || s.unreliable || d.state(e.Active.Node).unreliable
-	return slow || d.longFlapping(s) || slices.Contains(d.hung[p].nodes, id) || longCut && slices.Contains(s.cut, e.Active.Node)
+	return slow || d.holdsUpDrain(p, e, id) || d.longFlapping(s) || slices.Contains(d.hung[p].nodes, id) || longCut && slices.Contains(s.cut, e.Active.Node)
+}
+
+// holdsUpDrain reports that a member has no room for history that a drained one may hold.
+func (d *draft) holdsUpDrain(p record.PartitionID, e *partmap.Entry, id partmap.NodeID) bool {
+	r := d.reportOf(id)
+	return r != nil && r.Crowded && e.Names(id) && slices.ContainsFunc(e.Set, d.isDrained) && slices.Contains(r.Lacking, p)
 }
 
 // standIns counts the spares that a partition lacks for such nodes. A drained member is none, since it must go.

@@ -51,6 +51,7 @@ type room struct {
 	// A file system does not count a quota, or a lack of inodes, in its free space.
 	quota    atomic.Int64
 	starved  atomic.Bool
+	crowded  atomic.Bool                  // see Crowded
 	refuseAt atomic.Pointer[host.Instant] // nil unless the disk seems full for good
 
 	// These are the checkpoint thread's.
@@ -140,7 +141,8 @@ func (k *Keeper) HasRoomForOlder() bool {
 }
 
 // RoomToKeep is how much older history may be fetched for a name, and not be trimmed again at the next checkpoint.
-func (k *Keeper) RoomToKeep() int64 {
+func (k *Keeper) RoomToKeep() (room int64) {
+	defer func() { k.crowded.Store(room <= 0) }()
 	switch {
 	case !k.HasRoomForOlder():
 		return 0
@@ -149,6 +151,9 @@ func (k *Keeper) RoomToKeep() int64 {
 	}
 	return k.most.Load() - k.Shelf.Bytes() - k.Journal.Size()/2
 }
+
+// Crowded reports that there was no such room when it was last asked for.
+func (k *Keeper) Crowded() bool { return k.crowded.Load() }
 
 // readersFillDisk reports that the disk would not be full without the replaced snapshots that are still being read.
 func (k *Keeper) readersFillDisk() bool {

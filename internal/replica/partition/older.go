@@ -23,7 +23,22 @@ func (c *Copy) successor(m *partmap.Map) (_ partmap.Member, holds, ok bool) {
 		}
 	}
 	to, ok := m.Successor(c.id)
+	if self := m.Node(c.env.Self.Node); self != nil && self.Drained && (!ok || !c.hasHistory(to)) {
+		// A stand-in shows that some planned node will not be ready for long, and the drain must not wait for that.
+		stays := func(member partmap.Member) bool {
+			return m.MaySucceed(member) && !m.Node(member.Node).Drained && c.hasHistory(member)
+		}
+		standsIn := func(member partmap.Member) bool { return stays(member) && !slices.Contains(m.Plan[c.id], member.Node) }
+		if set := c.lead.entry.Set; slices.ContainsFunc(set, standsIn) {
+			return set[slices.IndexFunc(set, stays)], false, true
+		}
+	}
 	return to, false, ok
+}
+
+func (c *Copy) hasHistory(member partmap.Member) bool {
+	f := c.followerAt(member.Node, c.seal)
+	return f != nil && f.history == complete
 }
 
 // Bounds returns the copy's bounds, and whether there are any to store.
