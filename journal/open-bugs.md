@@ -78,7 +78,6 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | A gateway that is short of descriptors stalls | none | [In part](bugs/consumers-used-up-a-gateways-descriptors.md) |
 | An early `SIGHUP` kills a gateway | `supervised/early_hangup_*.py` | [In part](bugs/hangup-killed-a-starting-gateway.md); Go unblocks the signal before any code can take it |
 | **Memory and disks** | | |
-| A cache does not shrink to fit its new copy | `memory/cache_does_not_shrink_*.py` | [In part](bugs/caches-harmed-the-data-beside-them.md) |
 | Subscriptions may outgrow a small node (only read) | none | No |
 | Fills of huge values outgrow a small node | `fills_of_huge_values_outgrow_a_small_node.py` | Yes |
 | A burst of loans gets `OOM` | `…ABurstOfLoans` | No |

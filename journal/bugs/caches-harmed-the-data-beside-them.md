@@ -22,5 +22,4 @@
 
 **What is left.**
 
-- A cache does not shrink for its own new copy, so it stays a copy short if every other node has less room than it takes. Its active would have to be told a size, which needs a field in the map, and so a format level.
 - Writes that outrun one core's evictions are still refused. To make them wait needs a new kind of shortage between nodes.

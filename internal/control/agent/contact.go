@@ -217,6 +217,8 @@ func (a *Agent) handle(p *contact, from partmap.Member, m *message, now host.Ins
 		}
 	case m.Probe != nil:
 		a.heardProbe(from.Node, m.Probe)
+	case m.CacheSize != nil:
+		a.heardCacheSize(m.CacheSize, now)
 	case m.PermitAsk != nil:
 		a.heardPermitAsk(from.Node, m.PermitAsk)
 	case m.Grant != nil:

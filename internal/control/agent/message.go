@@ -42,6 +42,7 @@ type message struct {
 	Stopwatch   *stopwatchCall        `cbor:"31,keyasint,omitempty"`
 	Pulse       *pulseNote            `cbor:"40,keyasint,omitempty"` // from format level 5 on
 	Reserve     int64                 `cbor:"50,keyasint,omitempty"` // with a Beat, if any database evicts: the room that it should leave the sender
+	CacheSize   *controller.CacheSize `cbor:"51,keyasint,omitempty"` // v0.5.0 ignores it, and its cache stays a copy short
 }
 
 func (m *message) encode() []byte {

@@ -32,6 +32,7 @@ type cache struct {
 	spareAt    host.Instant
 
 	nodesCeiling int64
+	asked        int64 // see KeepCacheTo; or 0
 	ceiling      int64
 	// bar is what a write evicts down to. It follows a ceiling that has fallen only as fast as the keys do, so
 	// that a write pays for what writes have added, and no more.
@@ -68,9 +69,25 @@ func (c *Copy) noteCache(t *Tick) {
 		l.cache = &cache{bar: math.MaxInt64}
 	}
 	k := l.cache
+	if k.asked = 0; t.Now < c.askedSize.until {
+		k.asked = c.askedSize.bytes
+	}
 	if k.policy = policy; k.spareAt == 0 || t.Now.Sub(k.spareAt) >= ceilingTime {
 		k.spare, k.spareIsNew, k.spareAt = c.spareRoom(t), true, t.Now
 	}
+}
+
+// askedSize outlasts an epoch, since the fill that it is for begins one.
+type askedSize struct {
+	bytes int64
+	until host.Instant
+}
+
+// KeepCacheTo lowers a cache's ceiling for a while, for the sake of a node that is to get a copy.
+func (c *Copy) KeepCacheTo(bytes int64, until host.Instant) {
+	c.lock()
+	defer c.unlock()
+	c.askedSize = askedSize{bytes, until}
 }
 
 func (c *Copy) keysAtHand() bool { return c.keys.Store != nil && !c.keys.Lent() }
@@ -87,6 +104,9 @@ func (c *Copy) updateCache() *cache {
 	}
 	if k.ceiling = k.nodesCeiling; c.lead.limit != 0 {
 		k.ceiling = min(k.ceiling, c.lead.limit)
+	}
+	if k.asked != 0 {
+		k.ceiling = min(k.ceiling, k.asked)
 	}
 	k.bar = max(k.ceiling, min(k.bar, live+1))
 	return k
