@@ -8,6 +8,8 @@
 
 **Fix.** It builds one at a time, and says so to a shipper that asks where it stands. Others leave that partition alone, and go on with the rest. The tester's run then peaked at 1,022 MiB.
 
-**Test.** `TestALoadingStandbyBuildsOneSnapshotAtATime`.
+A first version let the waiting shipper move that partition's hold on history up to its own marks, past the snapshot on its way. Another tester (a model) saw that by reading.
+
+**Tests.** `TestALoadingStandbyBuildsOneSnapshotAtATime` and `TestAShipperLeavesTheHoldOfAPartitionThatAnotherIsLoading`.
 
 **Cost.** A shipper that freezes holds its partitions up for a minute. One of v0.5.0 starts its round again when it is refused.

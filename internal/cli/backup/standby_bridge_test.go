@@ -7,6 +7,7 @@ import (
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cli/client/clienttest"
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -40,5 +41,14 @@ func TestNoStandbyIsCreatedThatWouldRefuseItsFirstRecord(t *testing.T) {
 		if err := checkMemory(nodes, admin.Init{Copies: 1, Bytes: []int64{mebibytes << 20}}, mostOnStandby); (err == nil) != fits {
 			t.Errorf("with %d MiB: %v", mebibytes, err)
 		}
+	}
+}
+
+// The records after the other's snapshot must last until that is loaded.
+func TestAShipperLeavesTheHoldOfAPartitionThatAnotherIsLoading(t *testing.T) {
+	s, f := newScriptedPair(t, 0, []int{10})
+	f.primary, f.standby.Reign.Mode, *f.at[0] = f.marks.latest, admin.Loading, history.Standing{Loadable: true, Loading: true}
+	if err := f.bridge(t.Context(), f.marks.waiting[0], &gapError{[]int{0}, errors.New("empty")}); !errors.Is(err, errChanged) || s.holds > 0 {
+		t.Errorf("it has moved the hold %d times: %v", s.holds, err)
 	}
 }

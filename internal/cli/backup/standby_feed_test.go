@@ -28,6 +28,7 @@ type scriptedPair struct {
 	readBytes, commits int
 	created            int // the last database
 	mostTailBytes      int
+	holds              int
 	reloaded           bool
 }
 
@@ -73,6 +74,8 @@ func (s *scriptedPair) transfer(args []string) ([]byte, error) {
 			at++
 			s.end = max(s.end, at)
 		}
+	case "HOLD":
+		s.holds++
 	case "HELD":
 		s.mostTailBytes = max(s.mostTailBytes, s.bytes(s.mark, s.end))
 		end := record.Point{Index: record.Index(s.end), Seq: record.Seq(s.end)}
