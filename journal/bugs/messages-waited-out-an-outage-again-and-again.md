@@ -8,7 +8,7 @@
 
 **Fix.** A letter's timeout now counts as a write's does, for its client and its home. A message for a home that is known to be out is refused at once, and one that is due is refused unsent. The same pipeline now takes 1.8 to 1.9 s, and runs the `INCR` once.
 
-**The same mistake.** `DBSIZE`, `KEYS`, `SCAN`, `RANDOMKEY`, flushes and `PUBSUB` also waited a timeout at every try. They are now refused at once, and a flush then changes nothing. A blocking command still waits, since its client would only ask again.
+**The same mistake.** `DBSIZE`, `KEYS`, `SCAN`, `RANDOMKEY`, flushes and `PUBSUB` also waited a timeout at every try. They are now refused at once, and a flush then changes nothing. A tester of that fix (a model) found that a `SCAN` which began on a healthy partition still waited, so each later part is now checked too. A blocking command still waits, since its client would only ask again.
 
 **Tests.** Those of `gateway/publish_outage_test.go` and `sweep_outage_test.go`, which failed before. The checker now allows a sweep the early refusal that it allows other commands, for the same causes.
 

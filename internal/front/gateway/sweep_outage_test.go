@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 // journal/bugs/messages-waited-out-an-outage-again-and-again.md
 func TestACommandInPartsIsRefusedAtOnceWhileOneOfItsPartitionsStaysOut(t *testing.T) {
 	t.Parallel()
-	for _, command := range []string{"DBSIZE", "KEYS *", "SCAN 0 COUNT 1000", "RANDOMKEY", "PUBSUB NUMSUB a", "FLUSHDB", "FLUSHALL"} {
+	for _, command := range []string{"DBSIZE", "KEYS *", "RANDOMKEY", "PUBSUB NUMSUB a", "FLUSHDB", "FLUSHALL"} {
 		t.Run(command, func(t *testing.T) {
 			w := newWorld(t, gateway.Config{})
 			far := w.keyApartFrom("a")
@@ -18,14 +19,6 @@ func TestACommandInPartsIsRefusedAtOnceWhileOneOfItsPartitionsStaysOut(t *testin
 			w.Cut(w.front, active)
 			for range 5 {
 				c.says("GET a", "-UNAVAILABLE…")
-			}
-			if command == "SCAN 0 COUNT 1000" { // which goes through the partitions in turn
-				for _, m := range w.machines {
-					w.Cut(w.front, m)
-				}
-				for range 5 {
-					c.says(command, "-UNAVAILABLE…")
-				}
 			}
 			w.takesAtMost(10*ms, func() { c.says(command, "-UNAVAILABLE…") })
 			w.HealAll()
@@ -36,4 +29,14 @@ func TestACommandInPartsIsRefusedAtOnceWhileOneOfItsPartitionsStaysOut(t *testin
 			}
 		})
 	}
+}
+
+func TestAScanThatRunsOnIntoAPartitionThatStaysOutIsRefusedAtOnce(t *testing.T) {
+	w := newManyPartitionsWorld(t)
+	c, first := w.dial().says("DBSIZE", ":0"), w.active("{06S}") // whose slot is 0
+	w.Cut(w.front, w.machines[(slices.Index(w.machines, first)+1)%len(w.machines)])
+	for range 5 {
+		c.says("SCAN 0 COUNT 1000", "-UNAVAILABLE…")
+	}
+	w.takesAtMost(50*ms, func() { c.says("SCAN 0 COUNT 1000", "-UNAVAILABLE…") })
 }

@@ -44,6 +44,8 @@ type Command struct {
 	Args    [][]byte
 }
 
+const unavailable = "-" + errtext.Unavailable + "\r\n"
+
 // fullWidth is how many parts are queued at once, unless their replies may be large.
 const fullWidth = 1024
 
@@ -107,10 +109,8 @@ func (g *gather) start() (runs bool) {
 		needed = needed[:min(len(needed), g.width)]
 	}
 	if slices.ContainsFunc(needed, func(p part) bool { return p.queue.StaysOut() }) {
-		for i := range g.parts {
-			g.drop(i)
-		}
-		g.failure = []byte("-" + errtext.Unavailable + "\r\n")
+		g.failure = []byte(unavailable)
+		g.dropUnbegun()
 		g.end()
 		return false
 	}
@@ -140,6 +140,11 @@ func (g *gather) renew() {
 func (g *gather) begin() {
 	for ; g.begun < len(g.parts) && g.flying < g.width; g.begun, g.flying = g.begun+1, g.flying+1 {
 		p := g.parts[g.begun]
+		if p.queue.StaysOut() {
+			g.failure = []byte(unavailable)
+			g.dropUnbegun()
+			return
+		}
 		if g.begun >= g.width {
 			g.renew()
 		}
@@ -174,12 +179,16 @@ func (g *gather) Take(r *queue.Request, reply []byte) {
 	if g.flying--; more && g.failure == nil {
 		g.begin()
 	} else {
-		for ; g.begun < len(g.parts); g.begun++ {
-			g.drop(g.begun)
-		}
+		g.dropUnbegun()
 	}
 	if g.flying == 0 {
 		g.end()
+	}
+}
+
+func (g *gather) dropUnbegun() {
+	for ; g.begun < len(g.parts); g.begun++ {
+		g.drop(g.begun)
 	}
 }
 
