@@ -32,7 +32,7 @@ def standby(**how):
     """Returns the standby's nodes and the shipper."""
     started = nodes("w", WEST)
     shipper = spawn("shipper", BATON, "standby", "--addr", ",".join(EAST), "--peer", ",".join(WEST), **how)
-    need_luck(until(lambda: (standby_age() or 99) < 2, 60), "the standby was not loaded")
+    need(until(lambda: (standby_age() or 99) < 2, 60), "the standby was not loaded")
     return started, shipper
 
 

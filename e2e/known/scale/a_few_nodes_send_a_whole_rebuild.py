@@ -21,7 +21,7 @@ names = [n["name"] for n in s["nodes"] if n["name"] != s["controller"]]
 lost = (min if CONTROL else max)(names, key=lambda name: max(shares(name)[0].values()))
 held = [p["id"] for p in s["partitions"] if lost in p["plan"]]
 Conn(gate, 60).load(("SET", f"{{{keys[p]}}}{i}", os.urandom(10000)) for p in held for i in range(EACH // 10000))
-need_luck(calm(COUNT), "it did not settle")
+need(calm(COUNT), "it did not settle")
 narrow({i: KBIT for i in nodes})
 began = time.time()
 kill(nodes[number(lost)])

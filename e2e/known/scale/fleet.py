@@ -62,7 +62,7 @@ def form(count, *flags, partitions=1024, zone=lambda i: f"z{i % 3}", init=(), se
     for i in range(count):
         start(i, *flags, *(("--join", addr(0)) if i else ()), zone=zone(i), before=before(i))
     need(until(lambda: baton([addr(0)], "init", "--nodes", count, "--partitions", partitions, *init).returncode == 0, 20), "init failed")
-    need_luck(calm(count, seconds), "the cluster did not form")
+    need(calm(count, seconds), "the cluster did not form")
 
 
 def look(*through):

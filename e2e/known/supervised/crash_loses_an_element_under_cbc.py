@@ -25,5 +25,5 @@ for _ in range(3):
         got = replies(client, 1)
         print(pop, got, Conn(addr)("LRANGE", queue, 0, -1))
         ran, lost = ran + 1, lost + is_lost(b"job1", got, addr, queue, 10)
-need_luck(ran, "no pop ran")
+need(ran, "no pop ran")
 finish(lost, f"{lost} of {ran} popped elements reached no client and did not return to their list")
