@@ -12,7 +12,7 @@ import (
 type layout struct {
 	members    []string
 	disasterAt int64 // by the record's clock
-	givenUp    []int // the partitions that have been forced since
+	givenUp    []int // the partitions that have been forced or forgotten since
 }
 
 // recordMap is given every map of every node, before the ledger is.
@@ -33,6 +33,13 @@ func (c *cluster) recordMap(m *partmap.Map) {
 	if !slices.Equal(members, c.members) {
 		c.members = members
 		c.record.Add(check.Event{Kind: check.KindPlacement, Sent: now, Nodes: members})
+	}
+	if c.latest != nil && m.Line > c.latest.Line { // which may know nothing of a database, and so start it afresh
+		for p := range c.latest.Used() {
+			if m.Entries[p].Epoch == 0 {
+				c.givenUp = append(c.givenUp, p)
+			}
+		}
 	}
 	for p, e := range m.Used() {
 		if e.Index != m.Index && c.latest != nil && m.Line == c.latest.Line {
@@ -76,7 +83,7 @@ func (c *cluster) beginDisaster() {
 	c.dataLost, c.disasterAt, c.givenUp = true, c.record.Now(), nil
 }
 
-// endDisaster comes when every partition serves again. Only those that were forced may have lost anything.
+// endDisaster comes when every partition serves again. Only those that were given up may have lost anything.
 func (c *cluster) endDisaster() {
 	c.record.Add(check.Event{Kind: check.KindFault, Sent: c.disasterAt, Got: c.record.Now(), Note: "disaster"})
 	if c.givenUp != nil {
