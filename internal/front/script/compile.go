@@ -30,6 +30,15 @@ func compile(source []byte) (*Script, error) {
 	return s, nil
 }
 
+// check is compile for a script that will not run. It keeps none of the code, which can take 15 times the source.
+func check(source []byte) (*Script, error) {
+	s, err := compile(source)
+	if err == nil {
+		s.proto, s.bytes = nil, len(source)
+	}
+	return s, err
+}
+
 // describe returns a script that cannot run, without parsing it.
 func describe(source []byte) (_ *Script, err error) {
 	if len(source) > MaxSourceBytes {

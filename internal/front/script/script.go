@@ -35,7 +35,7 @@ type Script struct {
 	Lengthy atomic.Bool
 
 	digest digest
-	proto  *codegen.Proto // nil if it has been restored
+	proto  *codegen.Proto // nil in a gateway
 	body   []byte         // the source without its first line's flags
 	// publishes is 0 until MayPublish has looked, and then 1 or -1.
 	publishes atomic.Int32

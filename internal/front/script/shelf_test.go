@@ -17,7 +17,7 @@ func liveBytes() int64 {
 func TestACacheKeepsToItsMemoryWhateverItsScriptsCompileTo(t *testing.T) {
 	const limit = 2 * leastShelfBytes
 	for _, statement := range []string{"x=function()end;", "x=function()return x,'k'end;"} {
-		c, before := NewCache(limit), liveBytes()
+		c, before := &Cache{shelfBytes: leastShelfBytes}, liveBytes()
 		for i := range 12 {
 			view := []View{c.For("guest"), c.For("guest").Lasting()}[i%2]
 			s, err := view.Load(fmt.Appendf(nil, "local x=%d %s", i, strings.Repeat(statement, 250_000/len(statement))))
@@ -29,5 +29,23 @@ func TestACacheKeepsToItsMemoryWhateverItsScriptsCompileTo(t *testing.T) {
 			t.Errorf("%d scripts of %q take %d MiB", c.For(Unlimited).Len(), statement, held>>20)
 		}
 		runtime.KeepAlive(c)
+	}
+}
+
+func TestAGatewayKeepsOnlyTheSourceOfAScript(t *testing.T) {
+	view, before := NewCache(0).For(Unlimited), liveBytes()
+	var kept []*Script
+	for i := range 20 {
+		s, err := view.Load(fmt.Appendf(nil, "local t={%s} return %d", strings.Repeat("1,", 120_000), i))
+		if err != nil {
+			t.Fatal(err)
+		}
+		kept = append(kept, s)
+	}
+	if held := liveBytes() - before; held > 2*int64(len(kept)*len(kept[0].Source)) {
+		t.Errorf("%d scripts take %d MiB", len(kept), held>>20)
+	}
+	if _, err := view.Load([]byte("return (")); err == nil {
+		t.Error("a script that does not compile is taken")
 	}
 }

@@ -34,7 +34,7 @@ func (c *client) beginCutoff() {
 	c.leaveShortWay()
 	c.Cutoff.Begin()
 	if c.multi.Spoil(); c.multi.request != nil {
-		c.multi.request.Buf = nil
+		c.multi.dropCommands()
 	}
 	c.compiled, c.trailing.skipped, c.upload.due = false, 0, 0
 	c.upload.claim.Release()

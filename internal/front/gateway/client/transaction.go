@@ -7,6 +7,7 @@ import (
 	"example.com/baton/internal/front/multi"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/front/script"
 )
 
 // A transaction is kept here until its EXEC, and then sent as one request. So no link is ever
@@ -21,18 +22,41 @@ type transaction struct {
 	span    span.Span      // empty unless it is a crossing
 	pops    bool           // one of its commands does, and the gateway has a keeper
 	flushed bool           // a predecessor has queued a script that is gone
+
+	// scripts are the different ones that its request keeps, perhaps after the cache has dropped them.
+	scripts     map[*script.Script]bool
+	sourceBytes int // theirs
 }
 
 func (t *transaction) bytes() int {
 	if t.request == nil {
 		return 0
 	}
-	return cap(t.request.Buf)
+	return cap(t.request.Buf) + t.sourceBytes
+}
+
+// countScript follows noteScript.
+func (t *transaction) countScript() {
+	all := t.request.Scripts
+	if len(all) == 0 || t.scripts[all[len(all)-1]] {
+		return
+	}
+	if t.scripts == nil {
+		t.scripts = map[*script.Script]bool{}
+	}
+	s := all[len(all)-1]
+	t.scripts[s], t.sourceBytes = true, t.sourceBytes+len(s.Source)
+}
+
+// dropCommands is for one that will not run.
+func (t *transaction) dropCommands() {
+	t.request.Buf, t.request.Scripts, t.scripts, t.sourceBytes = nil, nil, nil, 0
 }
 
 func (t *transaction) reset(w *Worker) {
 	t.Reset()
 	t.span, t.pops, t.flushed = span.Span{}, false, false
+	t.scripts, t.sourceBytes = nil, 0
 	if t.request != nil {
 		w.pool.Recycle(t.request)
 		t.request = nil
@@ -91,12 +115,14 @@ func (c *client) enqueue(st *step) {
 			break
 		}
 		t.flushed = t.flushed || !known
+		t.countScript()
 		r.Publications.Note(t.Commands(), spec, st.args)
 		if st.addTo(r); spec.Write {
 			r.Verb = once.Write
 		}
 		if len(r.Buf) > once.MaxBytes || r.Args > once.MaxArgs {
-			why, r.Buf = errTooLarge, nil
+			why = errTooLarge
+			t.dropCommands()
 		}
 	}
 	if why != "" && !c.wasPassed() {
