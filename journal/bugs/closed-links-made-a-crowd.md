@@ -10,5 +10,5 @@
 
 **Test.** In `TestClosedLinksMakeNoCrowdOfAFewClients`, 6 of 24 writes were refused after six resets, and none without them.
 
-**What is left.** A link whose end the node does not see, as when a gateway loses power, still counts for 5 s. So the same refusal can follow, and the checker would report it. A shorter memory would undercount the slow links of a real overload.
+**What is left.** A link whose end the node does not see, as when a gateway loses power, still counts for 5 s. So the same refusal can follow, and the checker would report it. `TestKnownIssueGatewaysThatLostPowerMakeACrowdOfAFewClients` shows it: 2 of 24 writes are refused, and none if the gateways are only killed. A shorter memory would undercount the slow links of a real overload, whose requests can wait in the network for a timeout, unseen by the node.
 Simulated runs with two gateways used to reach the rules for many links by this mistake, and now seldom do. `many_gateways_test.go` covers those.
