@@ -48,7 +48,7 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | A gateway's `ACL LOG` lacks a script's key | `…AGatewaysAuditLogLacksTheKey` | [Yes](bugs/acl-log-was-unreadable-or-lacked-a-key.md); it was undone |
 | A gateway of v0.4.0 hands over scripts with no owners | none | No |
 | **Outages and delays** | | |
-| A fill hangs for a move, with no spare, or from the only copy | none | [In part](bugs/stuck-fill-kept-a-partition-out.md#while-the-partition-serves) |
+| A fill hangs for a rebalance, with no spare, or from the only copy | none | [In part](bugs/stuck-fill-kept-a-partition-out.md#while-the-partition-serves) |
 | A node with a slow network is left behind, and then needed | none | [In part](bugs/a-slow-node-was-left-behind-and-then-needed.md): slow disks and processors follow |
 | A copy with no room holds up a drain, if no node is spare | none | [In part](bugs/a-short-disk-flapped-roles-and-gave-history-up.md#a-drain-never-ended); the rest is a choice |
 | A burst fails a live node over | `burst_fails_a_live_node_over.py` | [Yes](pulse.md) |
@@ -65,7 +65,7 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | Transactions that borrow one key are refused | `…TransactionsThatBorrowOneLargeKey` | [In part](shared-loans.md) |
 | Large bare commands are refused together | `large_bare_commands_are_refused_together.py` | [In part](bugs/a-large-bare-command-never-ran.md) |
 | A bundle's slow members fail together | `slow_commands_in_a_bundle_fail_together.py` | [In part](bugs/a-bundle-outlasted-the-timeout.md) |
-| Batches pass for a flood, and dead links for a crowd | none | In part, for [the first](bugs/a-batch-was-taken-for-a-flood.md) and [the second](bugs/closed-links-made-a-crowd.md) |
+| Batches pass for a flood, and dead links for a crowd | `…GatewaysThatLostPower`; none for the first | In part, for [the first](bugs/a-batch-was-taken-for-a-flood.md) and [the second](bugs/closed-links-made-a-crowd.md) |
 | Unread replies cost refusals or doubt | `…AWriteWhoseLongReply` | No; [a fix's price](bugs/shed-client-sent-its-writes-again.md) |
 | A transaction that has waited meets an outage | `…ATransactionThatWaitsForItsTurn` | [Yes](rivals-and-faults.md) |
 | An evicted id leaves a write in doubt | `…AWriteWhoseIDWasEvicted` | [Argued](bugs/lanes-evicted-live-ids.md): it needs a format |

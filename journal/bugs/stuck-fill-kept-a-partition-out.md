@@ -14,15 +14,15 @@
 
 ## While the partition serves
 
-That fix left a partition that still served a copy short, for as long as its fill hung. Its active now reports that too, after 5 s, and the same remedies follow (`controller/hung.go`). They need more evidence:
+That fix left a partition that still served a copy short, for as long as its fill hung. Its active now reports that too, after 5 s, and the same remedies follow (`controller/hung.go`). So does one whose drain waits for a fill. They need more evidence:
 
 - The fill may be waiting for its turn. So it counts only if every fill that heals into that node stands still.
 - The active is replaced only once it gets nothing through to two nodes, and is then shunned, or it would take the role back at once.
 
 We had guessed that a new active would be enough. But a refill outlasts epochs, and one that trickled from the old active kept the new one from sending. It is now broken off if its source is shunned and no longer the active.
 
-**Tests.** `TestAPartitionThatServesDoesNotWaitForAFillThatHangs` was the known issue's case. `TestAnActiveThatServesButCanFillNoSpareIsReplaced`, `TestHungFillPolicy`, and as a guard `TestAFillThatIsOnlySlowGetsNoRivalWhileItsPartitionServes`. All are simulated.
+**Tests.** `TestAPartitionThatServesDoesNotWaitForAFillThatHangs` was the known issue's case. `TestAnActiveThatServesButCanFillNoSpareIsReplaced`, `TestADrainDoesNotWaitForAFillThatHangs`, `TestHungFillPolicy`, and as a guard `TestAFillThatIsOnlySlowGetsNoRivalWhileItsPartitionServes`. All are simulated.
 
 **Cost.** A step of over 5 s, or as long a wait behind moves from the same source, starts a needless second fill. A controller of v0.5.0 does nothing about these reports.
 
-**What is left.** A partition whose only live copy cannot send its data stays out, since no other node has it. With no spare node, nothing shows which end is at fault, and the partition stays short. A fill for a move is not watched.
+**What is left.** A partition whose only live copy cannot send its data stays out, since no other node has it. With no spare node, nothing shows which end is at fault, and the partition stays short. A fill for a rebalance is not watched, and one for a drain only while its node fetches no older history.

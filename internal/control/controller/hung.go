@@ -1,6 +1,6 @@
 package controller
 
-// A fill can also hang while its partition serves, a copy short. The remedies are those of stuck.go, with more care:
+// A fill can also hang while its partition serves, a copy short or with one to drain. The remedies are those of stuck.go, with more care:
 // such a fill may only be waiting for its turn, and a change of active would cost an outage where there is none.
 
 import (
@@ -29,7 +29,10 @@ func (d *draft) findHungFills(all map[record.PartitionID]*news) {
 		}
 		n.hung = slices.DeleteFunc(slices.Clone(n.stuck), func(id partmap.NodeID) bool {
 			r := d.reportOf(id)
-			return busy[id] || r == nil || r.Loading || d.m.DoesWithout(e, id)
+			if r == nil || len(e.Set) >= d.m.Copies && len(r.Lacking) > 0 { // a drain's fills take turns with older history
+				return true
+			}
+			return busy[id] || r.Loading || d.m.DoesWithout(e, id)
 		})
 		n.stuck = nil
 	}
@@ -50,7 +53,7 @@ func (d *draft) healingNodes(all map[record.PartitionID]*news) map[partmap.NodeI
 	for _, p := range d.unsettled.partitions {
 		e, n := d.m.Entries[p], all[p]
 		for _, id := range e.Pending {
-			if len(e.Set) < d.m.Copies && d.m.Live(e.Active) && (n == nil || !slices.Contains(n.stuck, id)) {
+			if d.m.LacksCopies(e) && d.m.Live(e.Active) && (n == nil || !slices.Contains(n.stuck, id)) {
 				busy[id] = true
 			}
 		}

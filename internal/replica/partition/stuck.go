@@ -1,6 +1,7 @@
 package partition
 
-// An active that is short of copies without some fills tells the controller when none of them advances (controller/stuck.go).
+// An active that is short of copies without some fills, or will be after a drain, tells the controller when none of
+// them advances (controller/stuck.go).
 //
 // Advances are counted for each pair of nodes, since a fill may wait in line behind others that are needed as much
 // or more. What a failed fill sends a second time does not count.
@@ -60,7 +61,7 @@ func (l *lead) awaitedFills(m *partmap.Map) (fills []*Follower, need fillNeed) {
 	if l.opened() && !slices.ContainsFunc(l.required, func(f *Follower) bool { return f.state == filling || !m.Live(f.Member) }) {
 		need = toHeal
 	}
-	if need == toHeal && len(l.entry.Set) >= m.Copies || !l.outwaited || l.proposal != nil {
+	if need == toHeal && (len(l.followers) == len(l.required) || !m.LacksCopies(l.entry)) || !l.outwaited || l.proposal != nil {
 		return nil, need
 	}
 	for _, f := range l.followers {

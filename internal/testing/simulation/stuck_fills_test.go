@@ -15,13 +15,19 @@ var everyCopyNeeded = admin.Init{Nodes: 5, Partitions: 1, Copies: 3, MinCopies: 
 // loseANeededCopy kills a replica of a partition whose fills start with a snapshot, and returns once a spare is chosen.
 func (c *cluster) loseANeededCopy() (active, spare *server) { return c.loseACopy(roleLimit) }
 
-func (c *cluster) loseACopy(spareWithin time.Duration) (active, spare *server) {
+// outgrowTheJournal writes so much that fills start with a snapshot.
+func (c *cluster) outgrowTheJournal() (active *server) {
 	active = c.activeFor("k")
 	k := c.call(active)
 	for i := range 120 {
 		k.send(fmt.Sprint(`EVAL "redis.call('SET', KEYS[1], string.rep('x', 50000))" 1 k`, i)).expect("_")
 	}
 	c.expect(c.pass(3 * time.Second))
+	return active
+}
+
+func (c *cluster) loseACopy(spareWithin time.Duration) (active, spare *server) {
+	active = c.outgrowTheJournal()
 	e := c.latest.Entries[0]
 	replica := c.serverOf(e.Set[(slices.Index(e.Set, e.Active)+1)%len(e.Set)].Node)
 	kill(c, replica)
