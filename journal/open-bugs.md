@@ -23,7 +23,7 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | Old disks under most voters, a lone node or a clone | `lone_voters_old_disk.py`, `clone_out_of_reach.py` | [Argued](bugs/limit-clones-and-lone-disks.md) |
 | A cut at damage or a mark on a full disk sets nothing aside | `…ASalvageOnAFullDisk` | [In part](bugs/salvage-erased-what-followed-the-damage.md) |
 | A recovery or promotion drops a message | `…ARecoveryDropsAMessage` | [Argued](bugs/recovered-home-dropped-waiting-mail.md) |
-| Keys expire early after a pause that stopped a clock | none | [In part](bugs/a-power-cut-after-a-pause-ended-holds-early.md) |
+| Keys expire early after a pause that stopped a clock | `…APowerCutRightAfterALongPause`; none for a clock that is behind | [In part](bugs/a-power-cut-after-a-pause-ended-holds-early.md) |
 | A jump of Redis's clock, or a policy that is changed back, goes unnoticed | none | [In part](bugs/moving-checked-one-shards-clock.md) |
 | Unread changes are trimmed | `budget_trims_*.py`, in `consumers` and `archive` | No; a choice |
 | Writes are saved on two copies while one is replaced | `write_is_saved_on_two_copies.py` | No; a choice |
