@@ -103,7 +103,7 @@ Each rule for a slow node was made for one, and with two they fought. They are n
 We had guessed that following would be enough. But a copy that catches up may have only 512 KiB unsynced on a link, so that members' writes do not queue behind it, and with such syncs it fell behind as before. A disk that is slow in bytes would fill the larger window, so a node follows nowhere while any partition needs it.
 
 - The active must not admit a follower, and the entry has no field to say so. Both ends work it out from the map (`DoesWithout`), and a node's report says that its actives do. Under an active of v0.5.0 nothing follows.
-- A node that is short of network does not follow. [One that is short of processor does.](bugs/a-slow-node-was-left-behind-and-then-needed.md#a-slow-processor)
+- At first only a slow disk followed. [Now a slow processor or network does too.](bugs/a-slow-node-was-left-behind-and-then-needed.md#a-slow-processor)
 
 **More than a third.** Among nine simulated nodes we slowed two, three or four, by disk or processor, with 24 seeds. With two or three, no partition had a new epoch between 3 and 6 s after the last fault, or once spares stood in. With four the cluster counts as overloaded, and the slow nodes get their roles back. [One seed never settled](bugs/a-slow-spare-undid-the-verdict.md).
 

@@ -98,18 +98,7 @@ func TestASlowDiskFollowsAndIsLevelWhenItIsNeeded(t *testing.T) {
 	f, holders := inThreeZones(t, false)
 	sound, slow, victim := holders[0], holders[1], holders[2]
 	failures, longest := f.writers(victim)
-	loader := f.world.NewMachine("loader").Boot()
-	loader.Go(func() { // 4 MB a second, which is more than the usual window of a link lets through
-		conn, err := loader.Dial("gateway:1", time.Second)
-		if err != nil {
-			panic(err)
-		}
-		loader.Go(func() { _, _ = io.Copy(io.Discard, conn) })
-		for i := 0; err == nil; i++ {
-			_, err = fmt.Fprintf(conn, "SET %d %s\r\n", i%64, strings.Repeat("x", 40_000))
-			loader.Sleep(10 * ms)
-		}
-	})
+	f.writeValues(40_000) // 4 MB a second, which is more than the usual window of a link lets through
 	slow.machine.Disk().SyncLatency += 200 * ms
 	f.run(2 * time.Second)
 	*longest = 0
@@ -120,5 +109,42 @@ func TestASlowDiskFollowsAndIsLevelWhenItIsNeeded(t *testing.T) {
 	f.run(4 * time.Second)
 	if t.Log("the slowest write took ", *longest); len(*failures) > 0 {
 		t.Errorf("these writes failed: %q", *failures)
+	}
+}
+
+// writeValues sends the writers' gateway a hundred a second.
+func (f *fleet) writeValues(bytes int) {
+	loader := f.world.NewMachine("loader").Boot()
+	loader.Go(func() {
+		conn, err := loader.Dial("gateway:1", time.Second)
+		if err != nil {
+			panic(err)
+		}
+		loader.Go(func() { _, _ = io.Copy(io.Discard, conn) })
+		for i := 0; err == nil; i++ {
+			_, err = fmt.Fprintf(conn, "SET %d %s\r\n", i%64, strings.Repeat("x", bytes))
+			loader.Sleep(10 * ms)
+		}
+	})
+}
+
+func TestANodeWithASlowNetworkFollowsAndIsLevelWhenItIsNeeded(t *testing.T) {
+	f, holders := inThreeZones(t, false)
+	sound, slow, victim := holders[0], holders[1], holders[2]
+	failures, _ := f.writers(victim)
+	f.writeValues(20_000)
+	for _, n := range f.nodes {
+		if n != slow {
+			f.world.Slow(n.machine, slow.machine, 150*ms, 0)
+		}
+	}
+	f.run(3 * time.Second)
+	*failures = nil // of those that wrote to it directly
+	if f.expectRolesToStay(sound, 5*time.Second); !f.dropped(slow) {
+		t.Error("writes wait for it")
+	}
+	victim.process.Kill()
+	if f.run(4 * time.Second); len(*failures) > 0 {
+		t.Errorf("%d writes failed, such as %q", len(*failures), (*failures)[0])
 	}
 }

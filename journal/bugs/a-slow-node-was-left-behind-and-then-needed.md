@@ -22,10 +22,25 @@ That fix left it out, on the guess that it needed the relief. In the tester's sc
 | follows (five runs) | 0.6–1.3 s | 0 | 25 |
 | follows, and its unanswered packets do not count as a wait (three runs) | 0.5–0.7 s | 0 | 0 |
 
-A peer gets the short timeout only while a write waits for it, and none waits for a follower. One that is taken for failed all the same stays pending while it counts as slow, so that costs no epochs. A controller that stays in spite of a slow processor does not follow.
+A peer gets the short timeout only while a write waits for it, and none waits for a follower. One that is taken for failed all the same stays pending while it counts as slow, so that costs no epochs. A controller that stays in spite of a slow processor or network does not follow.
 
 **Test.** `TestASlowProcessorFollowsAndIsNotTakenForFailed`, which fails without either part.
 
 **Cost.** A starved node goes on applying every write until a spare has its place.
 
-**Left.** A node whose network is slow still falls behind, since following would fill its link. One that could send only 20 Mbit/s was found slow in one run of two, and back 2 s later, so we have no measure of that. A disk or processor that cannot take the load falls behind too.
+## A slow network
+
+We had guessed that following would only fill its link. These are simulated, with 2 MB of writes a second and one seed. A real node that could send only 20 Mbit/s was found slow in one run of two, and was back 2 s later, so we have no real figures.
+
+| What reaches the node | Epochs in the 5 s before the kill: sent nothing; follows | Failed writes after it |
+|---|--:|--:|
+| Comes 150 ms late | 0; 0 | 316; 0 |
+| 0.5 MB a second | 6; 0 | 2,873; 2,730 |
+
+A narrow link that carried nothing seemed well, so its node kept getting its roles back. So now every slow node follows, and one with a slow network keeps the usual window.
+
+**Test.** `TestANodeWithASlowNetworkFollowsAndIsLevelWhenItIsNeeded`.
+
+**Cost.** A narrow link stays full, so its node is taken for failed now and then, and is slow to redirect its direct clients.
+
+**Left.** A disk, processor or network that cannot take the load falls behind all the same, until a spare has its place.

@@ -4,7 +4,7 @@ package controller
 //
 //   - They are in a set only to make up its least number of copies, and the ones that are there already come first.
 //   - They are filled and admitted only if the set would then keep them. Otherwise it would admit and drop them for ever.
-//   - Unless the network is what is slow, they follow until a spare has taken their place, so that they are level if needed.
+//   - They follow until a spare has taken their place, so that they are level if needed.
 //     None does while another is needed, nor once the node has run out of room: no write is refused for a follower's sake.
 
 import (
@@ -53,11 +53,11 @@ func (d *draft) needed(id partmap.NodeID, fit, working int) bool {
 	return working < d.m.MinCopies || fit < d.m.MinCopies && d.state(id).slow == admin.KeepsUp
 }
 
-// follows reports whether a planned node stays pending, though its active will not admit it. Slow syncs and pauses only
-// make a node take writes in larger batches, whereas a slow network needs the relief, and so does a controller's processor.
+// follows reports whether a planned node stays pending, though its active will not admit it. A controller needs its
+// processor and its network for that post.
 func (d *draft) follows(id partmap.NodeID, e *partmap.Entry, fit int) bool {
-	spared := id == d.Self && d.m.Node(id).Slow == admin.SlowProcess
-	return d.m.SavesSlowly(id) && !spared && !d.state(id).outgrown && fit < d.m.Copies && d.m.DoesWithout(e, id) &&
+	spared := id == d.Self && d.m.Node(id).Slow != admin.SlowDisk
+	return d.m.MayFollow(id) && !spared && !d.state(id).outgrown && fit < d.m.Copies && d.m.DoesWithout(e, id) &&
 		cmp.Or(d.reportOf(e.Active.Node), &Report{}).Defers && !d.reliesOn(id)
 }
 

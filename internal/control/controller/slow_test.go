@@ -45,7 +45,7 @@ func TestWhichSlowCopiesAreMembersAndWhichFollow(t *testing.T) {
 			o.reports[a].Slow, o.reports[d].Slow = nil, nil
 			o.run(2 * time.Second)
 		}, "ab: fill"},
-		{"a slow network is spared", func(o *board) { slowC(o, admin.SlowNetwork) }, "ab: shrink"},
+		{"a slow network follows too", func(o *board) { slowC(o, admin.SlowNetwork) }, "ab +c: shrink"},
 		{"it follows until a spare has its place", func(o *board) {
 			slowC(o, admin.SlowDisk)
 			o.run(o.Timing.RebuildAfter)
