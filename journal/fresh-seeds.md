@@ -44,5 +44,5 @@ Both were the checker's, and both of its rules are mended:
 About 6,000 seeds ran while [the excuses were narrowed](bugs/the-checker-excused-too-much.md). Apart from the checker's own faults, and [a late reply](bugs/a-reply-waited-for-invalidations-past-its-timeout.md), three failed. All broke older rules, and all are open:
 
 - **`pipelines` 200060 at 83948eb8.** A key expired about 70 ms early. Its active had been paused for 247 ms with its clock stopped, and all disks stalled 34 ms later, before a power cut. That is [the known limit](bugs/a-power-cut-after-a-pause-ended-holds-early.md).
-- **`transactions` 400131 at 629cb87a.** Transactions timed out in a calm, one with `UNKNOWN`. A node had come back after 7 s of large values, and was catching up through a journal of 512 KiB. Once it had rejoined one partition's set, that partition's saves took 150 ms for 3 s, probably behind the other partitions' fills. It has not been tried on real nodes, whose journals are far larger.
+- **`transactions` 400131 at 629cb87a.** Transactions timed out in a calm, one with `UNKNOWN`. A node had come back after 7 s of large values, and was catching up through a journal of 512 KiB. Once it had rejoined one partition's set, that partition's saves took 150 ms for 3 s, probably behind the other partitions' fills. [A scripted case](patches/catching-up-through-a-tiny-journal.patch) shows saves of up to 151 ms with that journal, and none over 60 ms with one of 64 MiB. Real ones have at least 128 MiB, so it is not listed as a known issue. A backlog of many such journals has not been tried.
 - **`transactions` 400256 at 629cb87a.** Three contended transactions were refused in a calm, after a power cut of seven nodes with five copies. The sets took 0.5 s more to grow back and hand over, and no rival was served in that time. It is [a wait that meets an outage](rivals-and-faults.md), with a lull 40 ms longer than the checker excuses.
