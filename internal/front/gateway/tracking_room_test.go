@@ -136,3 +136,18 @@ func TestAWriteOfManyKeysClosesNoneOfManyReadersOfAPrefix(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOutageThatInvalidatesAllKeysClosesNoReader(t *testing.T) {
+	w := newWorld(t, gateway.Config{BufferBytes: 4 << 20})
+	w.ShortIO = 0
+	var caches []*cache
+	for range 80 {
+		caches = append(caches, newCache(w.dial()).read("{k}", 100, 1000))
+	}
+	w.outage(func() { w.pass(6 * time.Second) })
+	for _, c := range caches {
+		if kept := c.count(); kept > 0 {
+			t.Fatalf("a reader keeps %d keys", kept)
+		}
+	}
+}

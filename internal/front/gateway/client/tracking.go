@@ -449,12 +449,12 @@ func (t *tracker) finish() {
 	if t.owesNull || t.lacksPrefixes {
 		c.task.RunBy(c.worker.Now.Add(resumePoll))
 	}
-	if t.target != nil || c.out.Unsent() < smallBytes || !c.Socket.Full() { // or they wait where their number is bounded
-		t.give()
-	}
 	if b := &c.worker.Hall.budget; t.bytes() >= smallBytes && b.used() > b.limit/2 { // well before anyone is closed for them
 		t.reader.Forget()
 		t.relayed.Forget()
+	}
+	if t.target != nil || c.out.Unsent() < smallBytes || !c.Socket.Full() { // or they wait where their number is bounded
+		t.give()
 	}
 }
 
