@@ -117,3 +117,26 @@ func TestAPopThatHasLeftOutlivesACrashThatClosesItsConnection(t *testing.T) {
 		t.Errorf("got %d bytes, and %v", len(got), err)
 	}
 }
+
+// journal/bugs/a-crash-asked-the-wrong-nodes-and-too-long.md
+func TestACrashInAnOutageGivesAWriteNoSecondTimeout(t *testing.T) {
+	const timeout = 8 * time.Second
+	c, ctx := testcluster.New(t, testcluster.Options{Nodes: 1, Partitions: 1}), t.Context()
+	g := succeeds(c.StartGateway(ctx, testcluster.HandoverFlag, "--supervise", "--timeout="+timeout.String()))(t)
+	app := steadfast(t, redis.Options{Addr: g.Addr})
+	noError(t, app.Incr(ctx, "n").Err())
+	pid, answered := servingPid(t, g), make(chan error, 1)
+	c.Node(0).Freeze()
+	defer c.Node(0).Thaw()
+	go func() { answered <- app.Incr(ctx, "n").Err() }()
+	time.Sleep(timeout * 3 / 4)
+	crashAtOnce(t, g, pid)
+	select {
+	case err := <-answered:
+		if !redis.HasErrorPrefix(err, "UNKNOWN") {
+			t.Errorf("got %v", err)
+		}
+	case <-time.After(timeout * 3 / 4):
+		t.Error("the write has waited half a timeout too long")
+	}
+}

@@ -18,22 +18,39 @@ const (
 	firstPatience, mostPatience = 500 * time.Millisecond, 4 * time.Second
 	// mostGuides is how many nodes are dialled at once. They are drawn afresh each time, since any part may be down.
 	mostGuides = 16
+	shunTime   = 2 * time.Second
 )
 
 // Nodes says how to reach the cluster.
 type Nodes struct {
 	Addrs []string
 	TLS   *tls.Config
-	// Cluster is the one that the writes were sent to. Any other would say that they have not run.
-	Cluster string
+	// Cluster is the one that the writes were sent to. Only it knows them, or a standby that has taken its place.
+	Cluster client.Identity
 }
 
 // inquiry asks the nodes what has become of a crashed gateway's writes.
 type inquiry struct {
 	Nodes
 	patience time.Duration
-	// strangers has the addresses that have led to another cluster. They guide no more, or a near one always would.
+	// strangers has when an address last led to a node that cannot answer. For shunTime it guides no more, or a near one
+	// always would.
 	strangers sync.Map
+}
+
+func (q *inquiry) shuns(addr string) bool {
+	at, is := q.strangers.Load(addr)
+	return is && time.Since(at.(time.Time)) < shunTime
+}
+
+// accepts reports whether a node's answers count.
+func (q *inquiry) accepts(addr string, id client.Identity) bool {
+	pin := client.NewPin()
+	if pin.Choose(q.Cluster); !id.Idle && pin.Admit(addr, id, time.Now()) == nil {
+		return true
+	}
+	q.strangers.Store(addr, time.Now())
+	return false
 }
 
 func newInquiry(nodes Nodes) *inquiry { return &inquiry{Nodes: nodes, patience: firstPatience} }
@@ -81,7 +98,7 @@ func (q *inquiry) step(ctx context.Context, do func(context.Context)) {
 
 // quickest returns the first node to answer, even with a refusal, or "" if none does.
 func (q *inquiry) quickest(ctx context.Context) (guide string) {
-	addrs := slices.DeleteFunc(slices.Clone(q.Addrs), func(addr string) bool { _, is := q.strangers.Load(addr); return is })
+	addrs := slices.DeleteFunc(slices.Clone(q.Addrs), q.shuns)
 	drawn := rand.Perm(len(addrs))[:min(len(addrs), mostGuides)]
 	answered := make(chan string, len(drawn))
 	for _, i := range drawn {
@@ -117,19 +134,14 @@ func (q *inquiry) ask(ctx context.Context, r route, some []*series) {
 		return
 	}
 	defer conn.Close()
-	if id, err := conn.Identify(ctx); err != nil {
-		return
-	} else if id.Cluster != q.Cluster {
-		if id.Cluster != "" { // or it may yet join
-			q.strangers.Store(r.addr, true)
-		}
-		return
-	}
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	replies := client.NewReader(conn, r.addr)
-	for len(some) > 0 {
+	for first := true; len(some) > 0; first = false {
 		var sent []question // by tag
 		var requests []byte
+		if first { // the questions need not wait for its answer, since they change nothing under an unknown id
+			requests = client.AppendCommand(nil, "CLUSTER", "IDENTITY")
+		}
 		for _, s := range some {
 			for _, q := range s.questions() {
 				words := []string{q.verb, strconv.Itoa(len(sent))}
@@ -140,6 +152,11 @@ func (q *inquiry) ask(ctx context.Context, r route, some []*series) {
 			}
 		}
 		go conn.Write(requests) //nolint:errcheck // a read meets the same error
+		if first {
+			if id := client.IdentityOf(replies.Value()); replies.Err() != nil || !q.accepts(r.addr, id) {
+				return
+			}
+		}
 		answers := make([]answer, len(sent))
 		for range sent {
 			if tagged, _ := replies.Value().([]any); replies.Err() != nil {

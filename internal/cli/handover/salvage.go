@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/baton/client"
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/front/gateway/errtext"
 	"example.com/baton/internal/front/gateway/moving"
@@ -42,7 +44,7 @@ func (l Leavings) byAge() []string { return slices.Sorted(maps.Keys(l)) }
 
 // Salvage gives the gateway the connections and scripts that other gateways have left, and closes those whose trails are broken.
 // It returns within half the timeout. A connection with a write whose outcome it has not learned by then waits apart,
-// for the rest of the timeout, or for outageTime if it pops. Until one is claimed or closed the supervisor keeps it, so this
+// for the rest of its command's timeout, or for outageTime if it pops. Until one is claimed or closed the supervisor keeps it, so this
 // gateway may crash too.
 func (f *Family) Salvage(left Leavings, nodes Nodes) (count Salvaged, err error) {
 	k, g, began := f.Keeper, f.Gateway, time.Now()
@@ -70,11 +72,11 @@ func (f *Family) Salvage(left Leavings, nodes Nodes) (count Salvaged, err error)
 		g.NumberAfter(lastID)
 	}
 	last := k.Briefing()
-	nodes.Cluster = last.Cluster
+	nodes.Cluster = client.Identity{Cluster: last.Cluster, History: last.History, Pair: last.Pair, Reign: last.Reign}
 	nodes.Addrs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(nodes.Addrs, last.Nodes)))) // the seeds may all have been retired
 	asking, open := newInquiry(nodes), seriesOf(orphans)
 	// joinBy gives g the orphans that are settled by then, and those whose unsettled writes are none to wait for.
-	joinBy := func(limit time.Duration, waitsFor func(trail.Number) bool) (adopted int) {
+	joinBy := func(limit time.Duration, waitsFor func(*trail.Remains, trail.Number) bool) (adopted int) {
 		ctx, cancel := context.WithDeadline(context.Background(), began.Add(limit))
 		defer cancel()
 		asking.run(ctx, open)
@@ -82,18 +84,27 @@ func (f *Family) Salvage(left Leavings, nodes Nodes) (count Salvaged, err error)
 		open, waiting = concludeOrPutOff(open, waitsFor)
 		compiling.Wait()
 		waits := func(o orphan) bool { return waiting[o.moved.Remains] }
+		for _, o := range orphans {
+			o.moved.Unheard = time.Since(began)
+		}
 		adopted = k.join(g, slices.DeleteFunc(slices.Clone(orphans), waits))
 		orphans = slices.DeleteFunc(orphans, func(o orphan) bool { return !waits(o) })
 		return adopted
 	}
-	count.Kept = joinBy(g.Config.Timeout/2, func(trail.Number) bool { return true })
+	dues := duesOf(orphans, began, &g.Config)
+	inTime := func(r *trail.Remains, n trail.Number) bool { return n.Pops || time.Since(began) < dues.after[r] }
+	limit := min(dues.next(math.MinInt64), g.Config.Timeout/2)
+	count.Kept = joinBy(limit, inTime)
 	count.Waiting, count.Closed = len(orphans), count.Closed-count.Kept-len(orphans)
 	seats := heldSeats{family: f}
 	seats.set(len(orphans))
 	go func() {
-		joinBy(g.Config.Timeout, func(n trail.Number) bool { return n.Pops })
-		seats.set(len(orphans))
-		joinBy(outageTime, func(trail.Number) bool { return false })
+		for limit < g.Config.Timeout {
+			limit = dues.next(limit)
+			joinBy(limit, inTime)
+			seats.set(len(orphans))
+		}
+		joinBy(outageTime, func(*trail.Remains, trail.Number) bool { return false })
 		seats.set(0)
 		for folder := range left {
 			k.release(Role(folder + trailsName))

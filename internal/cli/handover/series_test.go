@@ -14,6 +14,7 @@ import (
 
 // busyNode has one id, whose writes are all INCRs of one key. After every second request it runs one that a dead gateway has sent.
 type busyNode struct {
+	reign                 int // of the pair whose first primary is "own", unless it is 0
 	cluster               string
 	replies               []string // by number, less one
 	sent, count, requests int
@@ -26,7 +27,8 @@ func (n *busyNode) serve(conn net.Conn) {
 		if in.Err() != nil {
 			return
 		} else if len(words) < 6 {
-			_, _ = fmt.Fprintf(conn, "*2\r\n+cluster\r\n+%s\r\n", n.cluster)
+			pair := map[bool]string{true: "own"}[n.reign > 0]
+			_, _ = fmt.Fprintf(conn, "*10\r\n+history\r\n+h\r\n+cluster\r\n+%s\r\n+pair\r\n+%s\r\n+reign\r\n:%d\r\n+mode\r\n+primary\r\n", n.cluster, pair, n.reign)
 			continue
 		}
 		status, reply := n.answer(words[0] == "ONCE.SKIP", must(strconv.Atoi(words[5].(string))))

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"slices"
 
 	"example.com/baton/internal/cli/handover"
 )
@@ -80,10 +81,7 @@ func (p *gatewayProcess) salvageOffers() {
 }
 
 func (p *gatewayProcess) salvage(left handover.Leavings) {
-	nodes := handover.Nodes{Addrs: p.Nodes, TLS: p.trusted.Load()}
-	if len(p.Peers) > 0 { // only the last gateway's briefing says which region it was with
-		nodes.Addrs = nil
-	}
+	nodes := handover.Nodes{Addrs: slices.Concat(p.Nodes, p.Peers), TLS: p.trusted.Load()}
 	switch count, err := p.family.Salvage(left, nodes); {
 	case err != nil:
 		p.log.Error("cannot keep the connections of the gateway that crashed", "error", err)

@@ -128,7 +128,7 @@ func (c *client) drain(now host.Instant) (holds bool) {
 	case !c.multi.Begun() || now >= stopAt:
 		// A pipeline that begins as the first pause would have ended gets a whole one too.
 		pause := c.worker.pauseTime()
-		stopAt, holds = min(c.HeardAt, stopAt.Add(pause)).Add(pause), c.holdsReplies()
+		stopAt, holds = min(c.lastSentAt(), stopAt.Add(pause)).Add(pause), c.holdsReplies()
 	}
 	if now >= stopAt && !c.leaving() {
 		return c.endSounding(now)

@@ -30,6 +30,17 @@ type move struct {
 	// unsettled says that a write which was answered UNKNOWN may still land. Only this gateway can keep it in order.
 	unsettled bool
 	popWaited time.Duration // of the Moved that it came with, until that pop has begun again
+	// inheritedBytes is how much of its input had come before a gateway crashed, by crashedAt.
+	inheritedBytes int64
+	crashedAt      host.Instant
+}
+
+// lastSentAt is when the client was last heard, here or by a gateway that has crashed. All its input must have begun.
+func (c *client) lastSentAt() host.Instant {
+	if c.move.inheritedBytes > 0 && c.Socket.Offset() == c.move.inheritedBytes {
+		return c.move.crashedAt
+	}
+	return c.HeardAt
 }
 
 // SetSuccessor is that of the gateway.
@@ -219,6 +230,7 @@ func (g *Hall) Adopt(conn host.Conn, m *moving.Moved) {
 			if c.resumeWait(m.InputWaited); len(m.Topics) > 0 {
 				c.resubscribe(m, c.worker.Now.Add(mapTime))
 			} else if m.Remains != nil {
+				c.move.inheritedBytes, c.move.crashedAt = int64(len(m.Input)), c.worker.Now.Add(-m.Unheard)
 				c.takeUp(m.Remains)
 			}
 			c.advanceTrail()

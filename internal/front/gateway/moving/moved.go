@@ -22,6 +22,8 @@ type Moved struct {
 	PopWaited time.Duration
 	// InputWaited is how much of its timeout any other first command has used.
 	InputWaited time.Duration `json:",omitempty"`
+	// Unheard is for how long nobody has read the connection, since its gateway crashed.
+	Unheard time.Duration `json:"-"`
 	// Owed says that the reply to a write is still on its way. The rest are the client's fields of the same names.
 	Owed, Doubts, Waited, Failed bool
 
