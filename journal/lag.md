@@ -37,3 +37,19 @@ With 40 nodes on the same two cores, the failover took 1.9 and 1.0 s before, and
 
 A failover needs a hundred handshakes each way, and then five rounds of questions to all the voters: a pre-vote, two for the vote, and two commits. Here the handshakes and the pre-vote took 1.1 to 3.8 s, each round of the vote 0.6 to 2.5, and each commit 2 or more.
 That is processor time on one thread, which no wait can shorten. The machine gives each node a fiftieth of a core, and a resting node alone takes most of that.
+
+Two designs were not tried. Keeping the next candidate connected would save at most the handshakes. A voter with no copies that stands first gains only on a core of its own, since here its thread would get the same 4 ms.
+
+## A control loop that stands
+
+On saturated machines [a restarting node's control loop stood for 2 s](fleet.md#the-last-check), and the watchdog called it stuck. These runs showed the same seven times. In every stack the loop was runnable, and had only been waiting for a core, twice while decoding. At 4 ms a second, a task of 8 ms is enough.
+The watchdog now waits a lag longer. A node that has just started has measured none, so it can still be called stuck until its task ends.
+
+## With four nodes
+
+`benchmarks failover` ran on three cores at 10,000 operations a second, with eight trials of each fault and four calm ones. The second build also has other fixes, and met more noise.
+
+| Slowest request, ms: median and worst | Calm | Kill | Freeze |
+|---|--:|--:|--:|
+| 83948eb8 | 14, 21 | 51, 55 | 88, 110 |
+| With the lag | 29, 70 | 48, 70 | 95, 154 |

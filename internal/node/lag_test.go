@@ -114,3 +114,19 @@ func TestNodesWithoutAVoteStayAwayFromUpstreamsBehindACut(t *testing.T) {
 		t.Errorf("after 20 s, some node still had no controller at %d looks of 100", unled)
 	}
 }
+
+func TestALongTaskAmongStarvedNodesIsNoHang(t *testing.T) {
+	f := newFleet(t, 80, 64)
+	controller := f.named(f.awaitSettled().Controller)
+	f.queue(150*ms, 100*ms)
+	f.run(5 * time.Second)
+	controller.process.Go(func() { controller.OnControlLoop(func() { controller.process.Sleep(2500 * ms) }) })
+	for range 40 {
+		if f.run(100 * ms); controller.Healthy() != nil {
+			t.Fatal(controller.Healthy())
+		}
+	}
+	if i := slices.IndexFunc(f.nodes, func(n *fleetNode) bool { return n != controller && n.Controller() == n.Self() }); i >= 0 {
+		t.Errorf("%s has taken over", f.nodes[i].Name)
+	}
+}

@@ -15,6 +15,6 @@
 
 In the tester's case the first winner now stays, and no live node is failed over. **It still takes 13 to 20 s,** and [cannot take 5](../lag.md#why-not-five-seconds) with so little processor time.
 
-**Tests.** `TestManyStarvedNodesKeepTheirControllerAndReplaceItOnce` passes under eight seeds, and failed under five of them before. `TestAWaitingCommandIsDecodedOnce`.
+**Tests.** `TestManyStarvedNodesKeepTheirControllerAndReplaceItOnce` passes under eight seeds, and failed under five of them before. `TestAWaitingCommandIsDecodedOnce` and `TestALongTaskAmongStarvedNodesIsNoHang`.
 
-**Cost.** None to the waits with 16 voters or fewer, or while round trips are under 30 ms. Otherwise a node that falls silent with its port open is failed over up to half a lag later, and a controller that hangs with a pulse up to three lags later.
+**Cost.** None to the waits with 16 voters or fewer, or while round trips are under 30 ms. Otherwise a node that falls silent with its port open is failed over up to half a lag later, and a controller that hangs with a pulse up to three lags later. Each dead candidate costs an election a third of a lag.
