@@ -78,6 +78,7 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | A gateway that is short of descriptors stalls | none | [In part](bugs/consumers-used-up-a-gateways-descriptors.md) |
 | An early `SIGHUP` kills a gateway | `supervised/early_hangup_*.py` | [In part](bugs/hangup-killed-a-starting-gateway.md); Go unblocks the signal before any code can take it |
 | **Memory and disks** | | |
+| A snapshot keeps what is popped from a long list | `…ASnapshotOfALongQueue` | [In part](bugs/a-snapshot-kept-old-values-without-limit.md) |
 | Subscriptions may outgrow a small node (only read) | none | No |
 | Fills of huge values outgrow a small node | `fills_of_huge_values_outgrow_a_small_node.py` | Yes |
 | A burst of loans gets `OOM` | `…ABurstOfLoans` | No |

@@ -24,4 +24,8 @@ With that hash, 4 million overwrites and a backup, v0.5.0 gave 196,651 `OOM`s. T
 
 **Cost.** Near its limit, a partition's writes go at about half the speed of its snapshot's disk, counting the old values' bytes. A hurried snapshot is felt by other clients, and takes a byte or two of the Go heap for each key.
 
-**What it leaves.** Writes wait for the walk itself if what is kept is fields' deadlines, which must come last. A standby applies a whole mark at once, and can hold back only the next.
+**A regression.** An independent tester (a model) backed up one list of 1.4 GiB at 99% of its limit, under `LPUSH` and `RPOP`. The popped elements are the last that a snapshot gives out, so waiting freed nothing. Writes stood for 2 s, and 15 got `UNKNOWN`. They now wait at most 300 ms at a stretch, unless the node is 32 MiB past its limit. `TestWritesDoNotWaitForASnapshotThatFreesNothing` got `UNKNOWN` without that.
+
+**Still open.** Such pushes then get `OOM` at the limit, as in v0.5.0, until the snapshot has given the list out (`TestKnownIssueASnapshotOfALongQueueKeepsWhatIsPopped`). By a reading, so do writes to the top of a large sorted set, and to fields' deadlines, which must come last. A standby applies a whole mark at once, and can hold back only the next.
+
+To give a list from both ends would put splices into a snapshot's middle, which released readers have never met. To keep its far end in a second file until its turn would need no format. Neither has been built.

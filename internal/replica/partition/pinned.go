@@ -6,6 +6,17 @@ package partition
 //
 // The bounds are shares of the room that is left, so however many snapshots are open, some is always left.
 
+import (
+	"cmp"
+	"time"
+
+	"example.com/baton/internal/storage/store"
+)
+
+// holdPatience is how long writes wait for a snapshot that frees too little, as when its old values are at the far end of
+// a list. To be refused at the limit is then better than to be left in doubt.
+const holdPatience = 300 * time.Millisecond
+
 // leastPinnedBytes is what a snapshot may keep even on a full node, so that deletes do not wait for it one by one.
 const leastPinnedBytes = 2 << 20
 
@@ -28,9 +39,23 @@ func (c *Copy) weighSnapshot() {
 		c.revokeFresh()
 	case heavy && c.lead == nil && c.role != replica: // no write waits for this copy
 		c.spoilSnapshot()
-	case s.holdsWrites.Swap(heavy) != heavy && c.follow != nil:
-		c.follow.tellBacklog()
+	default:
+		holds := s.mayHold(heavy) || heavy && store.FarPastLimit(room) // where only writes that cannot be refused still run
+		if s.holdsWrites.Swap(holds) != holds && c.follow != nil {
+			c.follow.tellBacklog()
+		}
 	}
+}
+
+// mayHold reports that the snapshot is heavy, and has not been so for long.
+func (s *Snapshotting) mayHold(heavy bool) bool {
+	if !heavy {
+		s.heavySince = 0
+		return false
+	}
+	now := s.copy.env.Host.Now()
+	s.heavySince = cmp.Or(s.heavySince, now)
+	return now.Sub(s.heavySince) < holdPatience
 }
 
 // outrunsSnapshot reports that writes must wait for the copy's snapshot.

@@ -79,6 +79,7 @@ type Snapshotting struct {
 	revocable   bool // see fresh.go
 
 	hurried, holdsWrites atomic.Bool // see pinned.go; set under the lock
+	heavySince           host.Instant
 }
 
 // ReadyForSnapshot reports whether StartSnapshot would not have to wait.
