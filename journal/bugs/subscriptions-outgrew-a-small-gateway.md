@@ -14,6 +14,8 @@
 
 **Tests.** Those in `gateway/subscription_room_test.go`, which failed without the fix.
 
+**As they ended.** An independent tester (a model) then had a subscriber with all of that budget, in names of 2 KB, disconnect. The gateway went from 145 MiB to between 276 and 365. Each turn dropped 4,096 topics whatever their size, and copied each name to several links without waiting for them. A turn now ends at 1 MiB of names, and waits while a link is over 2 MiB behind. `TestLongTopicsAreDroppedNoFasterThanTheLinksTakeThem` failed without that.
+
 **Cost.** By default a gateway now takes about 1.3 million subscriptions in all, where it took 670,000 on each worker. A gateway whose subscriptions have used up the budget tracks no more keys.
 
 **What it leaves.** A node's own limits on these are still 256 MiB each, whatever its size.

@@ -243,6 +243,9 @@ func (l *Link) Command(words ...string) {
 	l.Touch()
 }
 
+// Overfull reports that it has more to write than its queues alone would give it.
+func (l *Link) Overfull() bool { return l.Up && l.Out.Unsent() > 2*maxLinkOutBytes }
+
 // follow asks for the whole map, and for its changes from then on. First it asks whose map that would be.
 func (l *Link) follow() {
 	if l.version, l.refollowAt = 0, 0; l.Identified {

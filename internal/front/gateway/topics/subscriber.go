@@ -23,8 +23,10 @@ const (
 	// maxNames keeps one command from holding up a worker for most of a timeout.
 	maxNames = 200_000
 	errNames = "ERR one command subscribes to at most 200,000 names"
-	// turnTopics is how many topics are dropped in one turn of the loop.
-	turnTopics = 4096
+	// So many topics, or bytes of their names, are dropped in one turn of the loop. Each name is copied to several links.
+	turnTopics, turnBytes = 4096, 1 << 20
+	// drainPause is how often a listener looks whether its links have room for more of that.
+	drainPause = 2 * time.Millisecond
 	// startTime is how soon after its first subscription a connection may still be renewing those of a lost one.
 	startTime = time.Second
 )
@@ -155,6 +157,7 @@ func (s *Subscriber) Start(what Change, due host.Instant) {
 			return
 		}
 	}
+	few := fitOneTurn(c.topics)
 	for _, t := range c.topics {
 		if !c.Ends && !s.add(t) {
 			c.end(pubsub.ErrTextQuota)
@@ -164,7 +167,7 @@ func (s *Subscriber) Start(what Change, due host.Instant) {
 		if m == nil || !c.Ends && m.Holder.stage != arriving {
 			continue
 		}
-		if c.Ends && len(c.topics) <= turnTopics && s.Nodes.Level >= format.Level5 {
+		if c.Ends && few && s.Nodes.Level >= format.Level5 {
 			l.enter(m, leaving)
 		}
 		c.await(l.sources(t))
@@ -242,8 +245,18 @@ func (s *Subscriber) add(t pubsub.Topic) (fits bool) {
 	return true
 }
 
-// drop ends a subscription. If it is among many, the nodes are told in a later turn.
-func (s *Subscriber) drop(t pubsub.Topic, among int) {
+func fitOneTurn(topics []pubsub.Topic) bool {
+	bytes := 0
+	for _, t := range topics {
+		bytes += len(t.Name)
+	}
+	return len(topics) <= turnTopics && bytes <= turnBytes
+}
+
+func linksAreOverfull(a *link.Nodes) bool { return slices.ContainsFunc(a.Links, (*link.Link).Overfull) }
+
+// drop ends a subscription. Unless it is among few, the nodes are told in a later turn.
+func (s *Subscriber) drop(t pubsub.Topic, few bool) {
 	l, m := listening(s.Nodes), s.Topics[t]
 	if m == nil {
 		return
@@ -252,7 +265,7 @@ func (s *Subscriber) drop(t pubsub.Topic, among int) {
 		s.counts[t.Kind]--
 	}
 	delete(s.Topics, t)
-	if among <= turnTopics {
+	if few {
 		l.remove(m)
 		return
 	}
@@ -273,10 +286,16 @@ func (l *listener) remove(m *member) {
 
 // removeDropped does one turn's share. Each removal posts the task for the next.
 func (l *listener) removeDropped() {
-	n := min(len(l.dropped), turnTopics)
-	for _, m := range l.dropped[:n] {
-		l.remove(m)
+	if len(l.dropped) > 0 && linksAreOverfull(l.nodes) {
+		l.task.RunBy(l.nodes.Now.Add(drainPause))
+		return
 	}
+	n := 0
+	for bytes := 0; n < min(len(l.dropped), turnTopics) && bytes < turnBytes; n++ {
+		bytes += len(l.dropped[n].Topic.Name)
+		l.remove(l.dropped[n])
+	}
+	clear(l.dropped[:n])
 	if l.dropped = l.dropped[n:]; len(l.dropped) == 0 {
 		l.dropped = nil
 	}
@@ -289,11 +308,11 @@ func (c *change) end(failure string) {
 		return
 	}
 	c.ended = true
-	w := resp.Writer{Proto: c.proto}
+	w, few := resp.Writer{Proto: c.proto}, fitOneTurn(c.topics)
 	for _, t := range c.topics {
 		switch m := s.Topics[t]; {
 		case c.Ends, failure != "" && m != nil && m.Holder.stage < confirmed:
-			s.drop(t, len(c.topics))
+			s.drop(t, few)
 		case failure == "" && m.Holder.stage == joining:
 			m.Holder.stage = confirmed
 			if s.counts == [len(s.counts)]int{} {
@@ -337,8 +356,9 @@ func (c *change) confirm(w *resp.Writer, name *string) {
 func (s *Subscriber) Close() {
 	s.closed = true
 	topics := inOrder(s.Topics)
+	few := len(topics) > 0 && fitOneTurn(topics) && !linksAreOverfull(s.Nodes) // as when many leave at once
 	for _, t := range topics {
-		s.drop(t, len(topics))
+		s.drop(t, few)
 	}
 }
 
