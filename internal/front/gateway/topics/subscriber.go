@@ -292,7 +292,7 @@ func (l *listener) removeDropped() {
 	}
 	n := 0
 	for bytes := 0; n < min(len(l.dropped), turnTopics) && bytes < turnBytes; n++ {
-		bytes += len(l.dropped[n].Topic.Name)
+		bytes += len(l.dropped[n].Name)
 		l.remove(l.dropped[n])
 	}
 	clear(l.dropped[:n])
