@@ -24,4 +24,4 @@ The first and the last each cure the seed alone, with the run unchanged up to th
 
 **Cost.** A restart of all under writes lengthens lives by about 95 ms more, within the same limit.
 
-**What is left.** The cut may come before the save that follows a pause, within a heartbeat and a sync. A pause of over 120 ms then shortens a life that was given in between, by the rest (`TestKnownIssueAPowerCutRightAfterALongPauseEndsAHoldEarly`). With replicas so long a pause seldom leaves the active its role. The files are the same as if there had been no pause and the cut had come earlier, so the only other answer lengthens lives without a bound. The same window is open for a node that has just met the active, if their clocks are out of step.
+**What is left.** The cut may come before the save that follows a pause, within a heartbeat and a sync. A pause of over 120 ms then shortens a life that was given in between, by the rest (`TestKnownIssueAPowerCutRightAfterALongPauseEndsAHoldEarly`). With replicas so long a pause seldom leaves the active its role. The files are the same as if there had been no pause and the cut had come earlier, so with today's files the only other answer lengthens lives without a bound. The exact option above has not been tried. The same window is open for a node that has just met the active, if their clocks are out of step.

@@ -8,6 +8,6 @@
 
 **Fix.** `--user-timeout` gives a user a longer one. Only a command's deadline follows it. Windows, and the margins before a deadline, still go by `--timeout`, so one user's patience makes nobody's queue longer. For the same reason it cannot be shorter. A drain cuts it back, so a stop takes no longer than before.
 
-**What remains.** An outage that outlasts that timeout too, or a stop of the gateway during one. No server can make Celery repeat the write, so the manual states it as Celery's.
+**What remains.** An outage that outlasts that timeout too, or a stop of the gateway during one. Celery does not repeat the write. To hold it for longer [has not been tried](../second-reading-of-open-bugs.md).
 
 **Tests.** `TestAUserWithItsOwnTimeoutOutlastsAnOutage` and its two neighbours.

@@ -75,3 +75,36 @@ By a model that had written none of these changes. The excuses that it found too
 | The scouts' 2.1 timeouts | Yes. That is the checker's own time, and no verdict is still a failure. |
 | The widening search | Yes: the same seeds and symptom. |
 | Late lost ids, bare commands among rivals, and earlier parents of branches | The old checks were wrong: P8 names the first, and a bare command at level 5 is a transaction. The first excuses only that one error, after a recorded loss. The second also spares a cluster that only may have been upgraded. The third adds true facts. |
+
+## A fourth reading
+
+By a model that had written none of these changes. It covers those since 83948eb8, and three older ones.
+
+| Not as strict | Was the old one wrong? | What it now lets pass |
+|---|---|---|
+| `TestRolesSettleWithTwoSlowNodes` | It asked for more than P7 promises, and passed by which node was left out. But it had found a needless error, and the test was changed in place of the product. | Any number of `UNKNOWN`s to that node's direct writers. Today there are three, with slow disks. No known issue's case shows them. |
+| The simulator's own faults: an overload, a disaster, and 4 s for a moved or empty node | They are real causes, and the new rule that a failure needs an outage would be wrong without them. | They name no node, so each excuses a failure on **every** partition. They also lift the older rule that an `UNKNOWN` needs a partition which took no other writes. In an overloaded world that lasts for all of the run but its calm. The 4 s were measured on the product, and become 6.5 with the aftermath. P5, lateness and the rules of data still apply. |
+| A refusal behind a crossing that succeeded | Yes, by P8. | Little: it needs a whole timeout, a fault on those partitions, and a rival. It does not check that the crossing succeeded, or had the refused call's partition. |
+| A bundle's doubt covers all its partitions | Yes. A bundle is one transaction. | A tenth of a timeout |
+| A role change lets a pop be sent | Yes. A partition can come back with no change of faults. | A late pop after any change of its partition's entry, even one that only drops a replica |
+| Successes behind a wait excuse a quarter of a timeout | Yes. P8 allows for their work. | That quarter for one quick `GET`. At 83948eb8 any success excused everything, so it is still the stricter. |
+| 71c5a036, a sweep is refused at once | No. The product changed, as P8 allows. | Only what it does for other calls: one of its partitions must have been out for a timeout, and have timed a call out. |
+| `OBJECT` against Valkey (fbfb674a) | Yes for `IDLETIME` in a database that evicts nothing. | Any name from `ENCODING`, and that error wherever Valkey gives a number. Two names are checked by another test. The manual was widened in the same commit, and the differences are real. |
+| `TestAShortHistoryNeitherStarvesNorFillsAnArchive` | Yes at first: its load made real gaps. Its second failure has only a likely cause. | Snapshots that take 30 s in place of 22. Its demands on gaps and on the restore stand. |
+
+| Changed | Is it as strict? |
+|---|---|
+| A hold of 120 s in `two_reboots_test.go` | Yes. Its margins do not depend on the life, and all twelve runs also pass with 60 s. The commit gives no reason. |
+| The checker's own tests, with earlier faults and with partitions | Yes. The rules got stricter, so the records that should pass needed causes. Those that should fail still name the same rule. |
+| e4682202, a forgotten database counts as lost | Stricter than at 83948eb8, where all partitions did. But the product's own map says which are forgotten. |
+| A wall clock's jump is no fault; a gateway's cut names its link | Stricter |
+| `lifeLostIn` asks again after a slow reply | Yes. The old one counted a reply's trip as life, and the bounds are the same. |
+| `TestARelayedReportIsNoSignOfLifeAfterAProbeOrAVerdict` | Yes, for an upstream that answers. One that is silent now delays the verdict on purpose, and has tests of its own. |
+| `TestWhichSlowCopiesAreMembersAndWhichFollow`; the two tests of tails; the standby's pairings | Yes. Each demands the new behaviour as exactly as it did the old. |
+| The deleted case of two old disks that outgrow the third | Its successor runs a whole cluster, and must hold. Nothing shows any longer that a log which v0.5.0 has pruned still erases that disk. |
+| Two tests that forget the standby first | Yes. They need a trim, which its hold now rightly prevents, and new tests demand that. |
+| `TestSetsThatGapsCutOff…` | Stricter. Only a set with a manifest can be taken up, and it now checks the marks too. |
+| `TestACacheKeepsToItsMemory…` | Yes. The same shelf and bound, on the kind of cache that still compiles. |
+| `TestAGatewaysConsumersCountAgainstItsDescriptors`, the test of TLS through crashes, and the known issues that became tests | Stricter |
+| The plant `a-promotion-keeps-the-tail` | Yes. It takes out the same cut. |
+| Tests of crowds that skip in plain builds | In CI, yes, since it runs them with `-race`. There are three, and a plain `go test` runs none. The overload test that is said to have got a larger input was not found. |

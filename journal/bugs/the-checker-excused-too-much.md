@@ -33,6 +33,7 @@
 **What is left.**
 
 - In a cluster with as many copies as nodes, every fault is on every partition. A stall of under 2.5 s after a fault shows only in a calm, or if the partition takes other writes.
+- The faults that the simulator records for itself name no node, and so [excuse a failure on any partition](tests-that-were-eased.md#a-fourth-reading).
 - Real runs record no placement, and allow 5 s.
 - A lost id is still excused for five minutes, which is how long a gateway keeps an idle one, but only in a partition that was forced.
 - Nothing bounds how many refusals a calm excuses. Each needs its own fault and rivals.
