@@ -2,22 +2,22 @@
 
 Worst first, in the order of [the manual's list](../docs/known-issues.md), which has each one's trigger and remedy. A case is expected to fail, and `scripts/known-issues` runs it. One that ends in `.py` is in `e2e/known`, and `…X` is the Go test whose name starts with `TestKnownIssueX`. Where there is none, only the file that is named, or a reading of the code, shows the bug.
 
-"In part" means that a fix removed some of it. For older bugs the last column goes by the journal, and their proofs were not checked again.
+"In part" means that a fix removed some of it. It does not mean that the rest was tried. [A second reading](second-reading-of-open-bugs.md) says that for many of them, and names fixes that are left. For the others the last column goes by the journal.
 
 | Bug | Case | Has a fix been tried? |
 |---|---|---|
 | **Lost or repeated writes** | | |
 | A pop that gets `UNKNOWN` loses its element | `pop_in_doubt_loses_its_element.py` | [Yes](bugs/a-pop-in-doubt-loses-its-element.md); it lost more in silence |
 | So does a crash with no supervisor | `…AnElementIsLostWithItsGateway` | In part: the supervisor |
-| So does a crash under a CBC cipher, or three quick ones | `supervised/crash_loses_*.py`, `supervised/three_quick_*.py` | [In part](bugs/a-crash-closed-connections-with-tls.md) |
+| So does a crash under a CBC cipher, or three quick ones | `supervised/crash_loses_*.py`, `supervised/three_quick_*.py` | No; [other TLS is kept](bugs/a-crash-closed-connections-with-tls.md) |
 | Celery drops a job, and exits, in a long outage | `celery_drops_a_job_in_an_outage.py`, `celery_exits_in_an_outage.py` | [In part](bugs/celery-dropped-a-job-in-an-outage.md) |
-| A pop is answered after the timeout | `…APopOnItsWay`, `…ASlowPop` | [Argued](bugs/a-pop-in-doubt-loses-its-element.md) |
+| A pop is answered after the timeout | `…APopOnItsWay`, `…ASlowPop` | [Proved](bugs/pop-sent-into-an-outage.md) for an outage; no for a slow link |
 | A pipeline's work outlasts its client | `…APipelineOfTransactions` | [In part](deadlines.md) |
-| A stop cuts a pipeline that has a gap, or trickles | `…ADrainCutsAPipeline` (two) | [Yes](bugs/open-a-stop-cuts-a-pipeline-with-a-gap.md) |
+| A stop cuts a pipeline that has a gap, or trickles | `…ADrainCutsAPipeline` (two) | [For a gap](bugs/open-a-stop-cuts-a-pipeline-with-a-gap.md); it half worked, and was not kept |
 | A connection that has written is closed for memory | `…AConnectionThatHasWritten` | [In part](bugs/oversized-request-repeated-earlier-writes.md) |
 | A promotion loses writes, and the old primary serves on | `both_regions_sell_a_seat.py` | No; a switchover is not built |
 | A full disk or a limit on age trims those writes before they are listed | `age_trims_a_promotions_lost_writes.py` | [In part](bugs/a-budget-trimmed-a-promotions-lost-writes.md); the rest is a choice |
-| One partition's outage stops a standby's mark | `one_partition_stops_a_standbys_mark.py` | [Argued](bugs/a-slow-node-aged-the-mark.md) |
+| One partition's outage stops a standby's mark | `one_partition_stops_a_standbys_mark.py` | [Proved](bugs/a-slow-node-aged-the-mark.md) for the primary; no for the standby |
 | A standby falls behind at half its link | `keepup/standby_falls_behind_at_half_its_link.py` | A trial patch reached 56% of the link, from 44% |
 | Two old disks lose writes | `…TwoDisksFromAMomentAgo` | [Yes](bugs/limit-two-old-disks.md) |
 | Old disks under most voters, a lone node or a clone | `lone_voters_old_disk.py`, `clone_out_of_reach.py` | [Argued](bugs/limit-clones-and-lone-disks.md) |
