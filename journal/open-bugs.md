@@ -100,6 +100,7 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | A dumped stream crashes another server | `dump_misleads_an_older_server.py` | Only for [the way back](bugs/the-way-back-sent-newer-redis-a-bad-stream.md) |
 | A large forwarded write is refused | `large_reply_to_a_*.py` | Yes |
 | Powers, and lengths of tables with holes, differ | `power_differs_from_valkey.py`, `length_of_a_list_with_holes.py` | In part |
+| A read that waits ignores `NO-TOUCH` | `…AReadThatWaitsIgnores` | [In part](bugs/options-about-uses-were-ignored.md) |
 | A filter and some figures are missing | `client_kill_refuses_maxage.py`; none for the rest | No |
 | **[Not traced](../docs/known-issues.md#not-traced)** | none | No |
 

@@ -14,4 +14,4 @@
 
 **Cost.** `CLUSTER IDENTITY` has one more field, `notouch`. A node without it still ignores the option. A connection with the option never takes the short way.
 
-**What is left.** `INFO` has no figures of tracking, and `OBJECT ENCODING` gives only the nearest name. The manual says so.
+**What is left.** A wait carries no `NOTOUCH`, so a blocking read of a Redis stream always counts as a use. We first had it never count, which a tester found worse. `INFO` has no figures of tracking, and `OBJECT ENCODING` gives only the nearest name. The manual says so.

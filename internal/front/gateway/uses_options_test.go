@@ -7,6 +7,7 @@ import (
 
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/storage/eviction"
+	"example.com/baton/internal/testing/known"
 )
 
 func TestNoTouchKeepsCommandsFromCountingAsUses(t *testing.T) {
@@ -84,4 +85,23 @@ func TestATrackedPrefixCountsAsNoPattern(t *testing.T) {
 	c := w.dial().says("PUBSUB NUMPAT", ":0")
 	w.dial().says("PSUBSCRIBE __keyspace@*__:a*", "*[…")
 	c.says("PUBSUB NUMPAT", ":1")
+}
+
+// idleAfterAWaitingRead returns that of a Redis stream which was last used 3 s before.
+func idleAfterAWaitingRead(t *testing.T, noTouch string) string {
+	w := newWorld(t, gateway.Config{})
+	c := w.dialCache(cacheLimit, eviction.AllKeysLRU).says("XADD s 1-1 f v", "$…", "XLEN s", ":1", "CLIENT NO-TOUCH "+noTouch, "+OK")
+	w.pass(3100 * ms)
+	return c.says("XREAD BLOCK 50 STREAMS s $", "N").send("OBJECT IDLETIME s").next().String()
+}
+
+func TestAReadThatWaitsIsAUseOfItsKey(t *testing.T) {
+	if idle := idleAfterAWaitingRead(t, "OFF"); idle != ":0" {
+		t.Errorf("it has been idle for %s", idle)
+	}
+}
+
+func TestKnownIssueAReadThatWaitsIgnoresNoTouch(t *testing.T) {
+	idle := idleAfterAWaitingRead(t, "ON")
+	known.Issue(t, idle == ":0", "it has been idle for %s", idle)
 }

@@ -166,7 +166,7 @@ func (q *waitQueue) find(w *Waiter) int {
 // RoleChangedAt is when the epoch began, or 0 for a partition's first.
 func (qs *Queues) Await(w *Waiter, tx *store.Tx, now, roleChangedAt host.Instant) (p Prospect) {
 	defer func(was bool) { tx.Untouched = was }(tx.Untouched)
-	tx.Untouched = true // only the pop itself is a use of its key
+	tx.Untouched = w.Type != record.Timeline // a pop counts as a use when it runs, but a read that waits may never run
 	for i, key := range w.Keys {
 		if tx.Held[string(key)] != 0 && (w.Remote || string(w.want(i)) == timeline.WantNew) {
 			tx.Get(key)

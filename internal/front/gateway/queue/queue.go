@@ -327,7 +327,9 @@ func (q *Queue) take(a *once.Answer) {
 	case r.Verb == once.Write && (q.skipping || r.Number == 0): // a script whose number is, or may be, skipped
 		q.rewind()
 	case a.Status == once.Retry && bytes.HasPrefix(a.Bytes, []byte("NOSCRIPT")) && r.Scripts != nil:
+		resending := q.resending
 		q.rewind()
+		q.resending = resending // since this is no outage
 		r.spellScriptsOut()
 	case a.IsOnLoan(): // so the partition serves, whatever has timed out
 		q.noteSetback(causeLoan)
