@@ -19,6 +19,7 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | A full disk or a limit on age trims those writes before they are listed | `age_trims_a_promotions_lost_writes.py` | [In part](bugs/a-budget-trimmed-a-promotions-lost-writes.md); the rest is a choice |
 | One partition's outage stops a standby's mark | `one_partition_stops_a_standbys_mark.py` | [Proved](bugs/a-slow-node-aged-the-mark.md) for the primary; no for the standby |
 | A standby falls behind at half its link | `keepup/standby_falls_behind_at_half_its_link.py` | A trial patch reached 56% of the link, from 44% |
+| A nearly full standby needs a swap, and overfills | `standby_needs_a_swap_and_overfills.py` | [In part](bugs/a-new-standby-overfilled-its-nodes.md) |
 | Two old disks lose writes | `…TwoDisksFromAMomentAgo` | [Yes](bugs/limit-two-old-disks.md) |
 | Old disks under most voters, a lone node or a clone | `lone_voters_old_disk.py`, `clone_out_of_reach.py` | [Argued](bugs/limit-clones-and-lone-disks.md) |
 | A cut at damage or a mark on a full disk sets nothing aside | `…ASalvageOnAFullDisk` | [In part](bugs/salvage-erased-what-followed-the-damage.md) |

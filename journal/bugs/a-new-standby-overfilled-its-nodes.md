@@ -13,3 +13,7 @@
 **Tests.** `TestANewStandbyIsLaidOutByTheSizesOfAllDatabases`, `TestAStandbyGetsTheLargestOfSeveralNewDatabasesFirst` and `TestAShipperMovesOnlyCopiesThatWouldOverfillANodeOfTheStandby`.
 
 **Cost.** A shipper asks each region for one more status every 5 s. A partition that waits for a snapshot moves only once it is loaded.
+
+**What is left.** An independent tester (a model) grew six databases under a running shipper until the primary was 90% full. The standby then needed swaps, and its controller refused each move, since that would first overfill its target. The shipper warned, and 28 s later the mark had stopped. `e2e/known/standby_needs_a_swap_and_overfills.py` shows the same on two nodes.
+
+Two fixes have not been tried. The shipper could move databases while they are small, whenever the standby's fullest node is well above the primary's. Or, between equal regions, it could copy the primary's placement node for node.

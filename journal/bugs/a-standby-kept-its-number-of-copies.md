@@ -6,8 +6,8 @@
 
 **Cause.** The numbers were copied only when the standby was created.
 
-**Fix.** A shipper compares them every 5 s, and sets the standby's. If that is refused it logs why, and goes on shipping.
+**Fix.** A shipper compares them every 5 s, and raises the standby's. If that is refused it logs why, and goes on shipping. At first it lowered them too. A tester (a model) saw that `baton copies 1` on a crippled primary would then strip the standby just when it was needed.
 
-**Test.** `TestAStandbyFollowsThePrimarysNumberOfCopies`.
+**Tests.** `TestAStandbyFollowsThePrimarysNumberOfCopies` and `TestAShipperOnlyRaisesTheStandbysCopies`.
 
-**Cost.** A standby can no longer be given a number of its own.
+**Cost.** A standby can no longer have fewer copies than its primary, unless it lacks the nodes or room.

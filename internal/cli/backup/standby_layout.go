@@ -14,15 +14,15 @@ import (
 	"example.com/baton/internal/control/placement"
 )
 
-// keepLayout gives the standby the primary's number of copies, and moves those that would overfill a node.
-// Shipping goes on whatever comes of it.
+// keepLayout gives the standby as many copies as the primary, and moves those that would overfill a node.
+// It takes none away, since a primary that has had to do with fewer needs its standby most. Shipping goes on whatever comes of it.
 func (s *shipper) keepLayout(ctx context.Context, primary, standby *admin.Status) {
 	if primary.Controller == "" { // the node that answered may have an old map
 		return
 	}
 	var requests []admin.Request
-	if standby.Copies != primary.Copies || standby.MinCopies != primary.MinCopies && standby.Settled { // until then it may be rising
-		requests = []admin.Request{{Op: admin.OpCopies, Copies: primary.Copies, MinCopies: primary.MinCopies}}
+	if standby.Copies < primary.Copies || standby.MinCopies < primary.MinCopies && standby.Settled { // until then it may be rising
+		requests = []admin.Request{{Op: admin.OpCopies, Copies: max(primary.Copies, standby.Copies), MinCopies: max(primary.MinCopies, standby.MinCopies)}}
 	}
 	moves, err := movesToFit(primary, standby)
 	for _, q := range append(requests, moves...) {

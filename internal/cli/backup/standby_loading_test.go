@@ -73,10 +73,10 @@ func TestTheEndOfALoadIsAwaitedNoLongerForALargeSnapshot(t *testing.T) {
 	}
 }
 
-// layoutAfter applies the requests that a shipper makes of a standby with two nodes of 100 MiB, and one copy.
-func layoutAfter(t *testing.T, primary *admin.Status, plan ...string) (held map[string]int64, copies int) {
+// layoutAfter applies the requests that a shipper makes of a standby with two nodes of 100 MiB.
+func layoutAfter(t *testing.T, primary *admin.Status, has int, plan ...string) (held map[string]int64, copies int) {
 	var mu sync.Mutex
-	standby := &admin.Status{Copies: 1, MinCopies: 1, Settled: true, Nodes: []admin.Node{{Name: "a", Up: true}, {Name: "b", Up: true}}}
+	standby := &admin.Status{Copies: has, MinCopies: 1, Settled: true, Nodes: []admin.Node{{Name: "a", Up: true}, {Name: "b", Up: true}}}
 	standby.Nodes[0].MemoryLimit, standby.Nodes[1].MemoryLimit = 100<<20, 100<<20
 	for p, name := range plan {
 		standby.Partitions = append(standby.Partitions, admin.Partition{ID: p, Plan: []string{name}})
@@ -114,8 +114,17 @@ func TestAShipperMovesOnlyCopiesThatWouldOverfillANodeOfTheStandby(t *testing.T)
 		for p, size := range c.mebibytes {
 			primary.Partitions = append(primary.Partitions, admin.Partition{ID: p, MemoryBytes: size << 20})
 		}
-		if held, copies := layoutAfter(t, primary, "a", "b", "a", "b"); !maps.Equal(held, c.want) || copies != 0 {
+		if held, copies := layoutAfter(t, primary, 1, "a", "b", "a", "b"); !maps.Equal(held, c.want) || copies != 0 {
 			t.Errorf("%s: the nodes would hold %v, in %d copies", name, held, copies)
+		}
+	}
+}
+
+func TestAShipperOnlyRaisesTheStandbysCopies(t *testing.T) {
+	for primarys, asked := range map[int]int{1: 0, 2: 0, 3: 3} {
+		primary := &admin.Status{Controller: "e", Copies: primarys, MinCopies: 1, Partitions: make([]admin.Partition, 1)}
+		if _, copies := layoutAfter(t, primary, 2, "a"); copies != asked {
+			t.Errorf("for a primary with %d copies it asks for %d", primarys, copies)
 		}
 	}
 }

@@ -20,7 +20,7 @@ import (
 func (f *File) Changes(yield func(*changes.Event) error) error {
 	once := func(e *changes.Event) error {
 		seq := record.Seq(e.Seq)
-		if slices.ContainsFunc(f.earlier, func(other *File) bool { return other.Kept < seq && seq <= f.shared(other) }) {
+		if slices.Contains(f.Finished, seq) || slices.ContainsFunc(f.earlier, func(other *File) bool { return other.Kept < seq && seq <= f.shared(other) }) {
 			return nil
 		}
 		return yield(e)

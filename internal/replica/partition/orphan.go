@@ -181,7 +181,11 @@ func (c *Copy) StartTail() (*SettingAside, error) {
 	s.PastMark = c.lead != nil && m != nil && m.Reign.Forks(l.Branch.ID.Epoch())
 	next := firstAfter(l, s.Orphan.Kept)
 	_, s.Orphan.Base.TimeMs = l.At(min(next, l.Last.Index))
-	s.readFrom(next)
+	if s.readFrom(next); s.PastMark {
+		for _, e := range s.Records { // all in memory, since none is saved
+			s.Orphan.NoteFinished(e.Run, m.Reign.MarkOf)
+		}
+	}
 	return s, nil
 }
 

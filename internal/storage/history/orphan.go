@@ -56,6 +56,21 @@ type Orphan struct {
 	LastMs   int64
 	Branches record.FailoverLog
 	Base     Base
+	// Finished has the sequences of those records of a promotion's tail whose changes the cluster makes all the same.
+	Finished []record.Seq `cbor:",omitempty"`
+}
+
+// NoteFinished looks through some records from past a promotion's mark. A transaction whose commit is within the mark
+// is finished for each lender whose loan is too.
+func (o *Orphan) NoteFinished(run record.Run, markOf func(record.PartitionID) record.Index) {
+	for r := range run.All() {
+		if r.Kind() != record.KindChanges || len(r.Body()) == 0 || !r.HasTie() || r.Tie().Role() != record.Returns {
+			continue
+		}
+		if back := r.Tie().Return(); back.Loan <= markOf(o.Partition) && back.Commit <= markOf(back.Attempt.Home) {
+			o.Finished = append(o.Finished, r.Seq())
+		}
+	}
 }
 
 // Name is the file's. It is the same if a node sets one copy aside twice.
