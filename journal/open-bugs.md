@@ -57,6 +57,7 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | Starved large clusters are slow, and change controller | `…AStreamWaitsOverFive`, `…StarvedNodesKeepChanging` | [Yes](fleet.md) |
 | There, a dead controller's partitions wait | `scale/starved_controller_*.py` | [In part](lag.md): 13 to 20 s, from over 50 |
 | A half-starved node is never found slow | `…ANodeWhoseWorkersAlone` | Yes |
+| A slow active that is left out leaves direct writes in doubt | `…ASlowActiveThatIsLeftOut` | [No](bugs/two-slow-nodes-were-admitted-and-dropped-for-ever.md) |
 | Direct clients wait for a frozen node | `frozen_node_holds_a_direct_client.py` | No |
 | **Needless errors** | | |
 | A node that stalls, starves or gets over five times slower leaves writes in doubt | `…ANodeThatSuddenlyGetsSlow`, `…ARollingRestart` | [Yes](many-links.md), and [in part](bugs/a-node-that-slowed-left-its-queue-in-doubt.md#what-is-left) |

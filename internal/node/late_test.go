@@ -89,7 +89,7 @@ func (f *fleet) writers(victim *fleetNode) (failures *[]string, longest *time.Du
 		write("by gateway", "gateway:1", key)
 		write("forwarded", other.Addr, local, key)
 		if active := m.Node(m.Entries[p].Active.Node); active.ID != victim.Self() {
-			write("direct to "+active.Name, active.Addr, key)
+			write("direct to "+active.Name+", of "+key, active.Addr, key)
 		}
 	}
 	f.run(500 * ms)

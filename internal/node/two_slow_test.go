@@ -13,6 +13,7 @@ import (
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/node"
+	"example.com/baton/internal/testing/known"
 )
 
 // inThreeZones returns a fleet of six, and the three nodes that hold its first partition, none of which is the controller.
@@ -81,9 +82,15 @@ func TestRolesSettleWithTwoSlowNodes(t *testing.T) {
 							t.Errorf("partition %d has %+v", p, e)
 						}
 					}
-					// Of two that slow at once, either may be left out. It is then sent nothing, and cannot learn what became of its last writes.
+					// Of two that slow at once, either may be left out. The next test has what that costs.
 					if gap == 0 && !spares && slices.ContainsFunc(m.Entries[:m.Partitions], func(e *partmap.Entry) bool { return !e.Holds(y.Self()) }) {
-						*failures = slices.DeleteFunc(*failures, func(s string) bool { return strings.HasPrefix(s, "direct to "+y.Name+": -UNKNOWN") })
+						had := map[string]bool{} // by writer, each of which has one write in flight
+						*failures = slices.DeleteFunc(*failures, func(s string) bool {
+							writer, reply, _ := strings.Cut(s, ": ")
+							first := !had[writer]
+							had[writer] = true
+							return first && strings.HasPrefix(writer, "direct to "+y.Name+",") && strings.HasPrefix(reply, "-UNKNOWN")
+						})
 					}
 					if len(*failures) > 0 {
 						t.Errorf("these writes failed: %q", *failures)
@@ -92,6 +99,17 @@ func TestRolesSettleWithTwoSlowNodes(t *testing.T) {
 			}
 		}
 	}
+}
+
+// It is sent nothing while the other is needed, and so cannot learn what became of its last writes.
+func TestKnownIssueASlowActiveThatIsLeftOutLeavesDirectWritesInDoubt(t *testing.T) {
+	f, holders := inThreeZones(t, false)
+	failures, _ := f.writers(f.nodes[len(f.nodes)-1]) // which is drained
+	for _, n := range holders[1:] {
+		n.machine.Disk().SyncLatency += 200 * ms
+	}
+	f.run(4 * time.Second)
+	known.Issue(t, len(*failures) > 0, "these writes failed: %q", *failures)
 }
 
 func TestASlowDiskFollowsAndIsLevelWhenItIsNeeded(t *testing.T) {

@@ -10,4 +10,4 @@
 
 **Test.** `TestRolesSettleWithTwoSlowNodes` fails in all four cases that have no spare if such a node is filled. `TestWhichSlowCopiesAreMembersAndWhichFollow` has the table. The tester's script had no error in three runs, and 0, 0 and 2 new epochs, where it allows two. We did not trace those two; a spare that is full early would explain them.
 
-**Cost.** The slow node that is left out gets no writes meanwhile, so a third fault waits for a fill.
+**Cost.** The slow node that is left out gets no writes meanwhile, so a third fault waits for a fill. Nor can it learn what became of the writes that it had in flight as an active, so direct clients get `UNKNOWN` for those. The test first missed that by the luck of which node was left out, and now allows it once for each such writer. `TestKnownIssueASlowActiveThatIsLeftOutLeavesDirectWritesInDoubt` shows it. The node would have to ask its successor, which takes a new message.
