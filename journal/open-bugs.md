@@ -25,7 +25,7 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | A cut at damage or a mark on a full disk sets nothing aside | `…ASalvageOnAFullDisk` | [In part](bugs/salvage-erased-what-followed-the-damage.md) |
 | A recovery or promotion drops a message | `…ARecoveryDropsAMessage` | [Argued](bugs/recovered-home-dropped-waiting-mail.md) |
 | Keys expire early after a pause that stopped a clock | `…APowerCutRightAfterALongPause`; none for a clock that is behind | [In part](bugs/a-power-cut-after-a-pause-ended-holds-early.md) |
-| A jump of Redis's clock, or a policy that is changed back, goes unnoticed | none | [In part](bugs/moving-checked-one-shards-clock.md) |
+| A jump of Redis's clock, or a policy that is changed back, goes unnoticed | `archive/moment_misses_a_policy_*.py`; none for imports | [In part](bugs/moving-checked-one-shards-clock.md) |
 | Unread changes are trimmed | `budget_trims_*.py`, in `consumers` and `archive` | No; a choice |
 | Writes are saved on two copies while one is replaced | `write_is_saved_on_two_copies.py` | No; a choice |
 | **Wrong answers** | | |
@@ -93,7 +93,7 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | A stream is silent for a dead node's history | `…AStreamIsSilent` | No; a choice |
 | An archive's lost marks pass for good | `archive/marks_outlive_*.py` | [In part](bugs/marks-outlived-a-damaged-object.md) |
 | An old archiver stops marking | none | [Argued](bugs/an-archiver-outlasted-an-upgrade.md); later ones exit |
-| A promotion rewinds names, and failing back copies all | none | [No](standby.md#what-is-left) |
+| A promotion rewinds names, and failing back copies all | `promotion_rewinds_a_name.py` | [No](standby.md#what-is-left) |
 | **Speed** | | |
 | An archive leaves its link idle | `keepup/archive_leaves_its_link_idle.py` | A trial with 64 readers was quicker, in nearly three times the memory |
 | A few nodes send a whole rebuild | `scale/a_few_nodes_*.py` | No |
