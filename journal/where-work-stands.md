@@ -4,18 +4,20 @@ Delete each line when it is done. [Open bugs](open-bugs.md) has each bug that is
 
 ## Bugs, which come before more speed work
 
-[Open bugs](open-bugs.md) lists them all, with their cases. Many still have none. Next, in order:
+[Open bugs](open-bugs.md) lists them all, with their cases. About a dozen still have none. Next, in order:
 
-- **Fixes since v0.5.0 that no tester has tried:** slow nodes; a cache's account of room; a gateway's memory for tracking and scripts; invalidations ahead of a write's reply; `NO-TOUCH`, also beside v0.5.0; votes over zones; both fixes of clocks; the pulse; the recipes and the PostgreSQL sink; Lua; bundles of slow commands; the renewed passwords; and each fix of what the testers of the fixes found. Those testers found regressions in every group that they did try.
-- **Tests that a second reader found too weak.** `TestAGatewaysConsumersCountAgainstItsDescriptors` accepts a reset connection, and restarts one node of four. `need_luck` in `e2e/known/rig.py` lets a case that is never set up pass as raced; it needs its own exit code, and a failure after three tries. The argument about [a pop in doubt](bugs/a-pop-in-doubt-loses-its-element.md) has had no second reader.
+- **Losses and wrong answers with a fix left to try.** [A second reading](second-reading-of-open-bugs.md) names one for each. The worst are Celery's job in a long outage, three quick crashes, a stop that cuts a pipeline, and a power cut after a pause.
+- **Fixes that no tester has tried:** each fix of what the testers of the fixes found, since those found regressions in every group; `recover` during a refill; two old disks against a third; large tails on slow disks; a cache that shrinks for its copy. The recipes have only been read again.
+- **The checker** has [a few wide excuses left](bugs/the-checker-excused-too-much.md). The faults that the simulator records for itself name no node, [so they excuse every partition](bugs/tests-that-were-eased.md). No workload has a standby, and only the simulator's have tracking and eviction.
 - **Testers' leads,** from reading or seen once:
-  - After a crash, a gateway asks whichever node answers first, without checking its cluster. The commands behind a long `BLPOP` may then have only 90 ms.
-  - 3,000 pipelined `MSET`s took 2.3 s, against v0.5.0's 1.5.
-  - After a step of all clocks and a reboot, some partitions' `TIME` twice stayed seconds behind. Over a round trip of 250 ms no heartbeat's time counts, so no clock may start.
-  - A seal or the way back seemed to create all 15 databases.
-- **The checker** has [a few wide excuses left](bugs/the-checker-excused-too-much.md), and its new rules have had no second reader. No workload has a standby, and only the simulator's have tracking and eviction.
+  - `Spec.Pops` is false for an `EVAL` that has just left the cache, so such a pop may start with no trail.
+  - The first use of 76 long restored scripts stalled another client for 0.9 s. At a full budget of topics, one handover in three dropped a subscriber. Large or mixed pipelines sometimes took two timeouts in an outage.
+  - One `BCAST` client with no prefix cut a gateway's writes to a third. 3,000 pipelined `MSET`s took 2.3 s, against v0.5.0's 1.5.
+  - A cache was emptied in a rebuild where 33 MiB fitted. A flushed database is freed slowly, and another's load once got `OOM`. A load through the file that takes over 5 s may pass for a hung fill.
+  - Three nodes that share partitions, two with wrong clocks, may slew away from the others without end. Over a round trip of 250 ms no heartbeat's time counts, so no clock may start. With the regions' clocks 1 s apart, fail-backs left `TIME` 1.7 s ahead.
+  - A shipper that was frozen could change a promoted cluster's copies. A cache's policy can reach the standby one mark late. A seal or the way back seemed to create all 15 databases.
 - **[Deadlines](deadlines.md)** refuse a late write only when it is due, so one can still be left in doubt behind an outage or slow syncs.
-- **Costs to win back:** a supervised gateway now keeps every connection, which leaves the short way and has no quick refusals in an overload (not measured). [A replaced snapshot](bugs/a-power-cut-spoiled-removed-files.md) costs a second sync. Marks wait for the slowest node. Only [the plain on-sale](cost-of-the-fixes-since-v0.5.md) has been timed against v0.5.0 in turn.
+- **Costs to win back:** a supervised gateway now keeps every connection, which leaves the short way and has no quick refusals in an overload (not measured). [A replaced snapshot](bugs/a-power-cut-spoiled-removed-files.md) costs a second sync. Marks wait for the slowest node. [The bound on credit](bugs/a-node-that-slowed-left-its-queue-in-doubt.md) and [the controller's lag](lag.md) have not run on many machines. Only [the plain on-sale](cost-of-the-fixes-since-v0.5.md) has been timed against v0.5.0 in turn.
 - The order of messages that broke once with rarer ticks was not found again in 4,950 seeds.
 
 ## Failures that can turn CI red
@@ -30,7 +32,7 @@ About one simulated seed in a thousand fails. In `pipelines`, that can be [the k
 ## Checks that are owed
 
 - 10,000 new seeds with no failure; a [check of all promises](promises-under-faults.md) at the on-sale's rate, with the standby too, after any change that follows b82b4d3a. Long pipelines of contended transactions once passed 40 s on starved cores.
-- A new tester for the pulse, the piles, the script cache, and the removal of level 3.
+- A new tester for the piles, the script cache, and the removal of level 3.
 - No tester aimed at them, and some have had one reading: the fixes for closed links, late reads, an empty look ahead and eviction; [tails](bugs/last-writes-dropped-after-a-restart.md); the third of a timeout behind a slow command; waiters in convoys; the beats of 0.8 and 1.2 ms, offers of beats, and links that skip them; the scan's wait for all shared loans. Fills in turn, the lone node's witness and the table of ids have only been read, and the tests of fills were not seen to fail.
 - [A load for caches and pops](patches/caches-and-pops-load.patch) found two stale caches. Run it again with the check of promises.
 - No seed runs a gateway's general way without beats.
@@ -61,7 +63,7 @@ About one simulated seed in a thousand fails. In `pipelines`, that can be [the k
 
 ## Ground
 
-- CI takes about 24 minutes, against an aim of 18. Its first part waits for one gateway test of nine minutes, and the tests on real processes take 15. It starves beside other work, since Linux shares the cores between sessions before it looks at `nice`; a cgroup with `cpu.idle` does make other work yield. With eight checkouts, Go's cache grows by about 0.7 GB a minute. Start a long run with `setsid`, or its stopped processes get `SIGHUP` when the shell ends. The gateway's tests in one process hold over 14 GB.
+- CI takes about 24 minutes, against an aim of 18. Its first part waits for one gateway test of nine minutes, and the tests on real processes take 15. It starves beside other work, since Linux shares the cores between sessions before it looks at `nice`, so use `chrt --idle` and keep it light. With eight checkouts, Go's cache grows by about 0.7 GB a minute. Start a long run with `setsid`, or its stopped processes get `SIGHUP` when the shell ends. The gateway's tests in one process hold over 14 GB.
 - `Copy` has over 300 methods, against an aim of 220. The gateway has no `lane` package.
 
 ## Features
