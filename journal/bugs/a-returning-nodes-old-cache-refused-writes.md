@@ -8,8 +8,10 @@
 
 The tester's script then held in three runs of three, one with a freeze, and the node reached 406 to 439 MiB.
 
-**Test.** `TestAReturningNodesCacheShrinksBeforeItsOtherDataGrows`, which failed without the fix.
+**The same without a cache.** A second tester (a model) emptied database 1 with `DEL` while the node was away. It then reached 662 and 723 MiB. So a fill that lacks room also waits while another has made its copy smaller and is still moving. Any database above 0 is loaded before other fills begin, and its records are fetched first.
 
-**Cost.** After a restart of a node with a cache, its other copies are filled only once that is loaded, however much room it has.
+**Tests.** `TestAReturningNodesCacheShrinksBeforeItsOtherDataGrows` and `TestAReturningNodeReplaysDeletesBeforeItsOtherDataGrows`. Each failed without its fix.
 
-**What it leaves.** A copy that is under 4,096 records behind catches up on its link, and does not wait. This was read, and not run.
+**Cost.** After a restart, a node's copies are filled only once its databases above 0 are loaded, however much room it has.
+
+**What it leaves.** These were read, and not run. A copy that is under 4,096 records behind catches up on its link, and does not wait. Nothing waits for a database that is no cache if its deletes are still to come, or have been trimmed.

@@ -135,19 +135,19 @@ func (t *Table) EvictableKeys(m *partmap.Map) (keys int) {
 	return keys
 }
 
-// OldCaches reports whether this node has a cache that is still to be loaded, and one with keys that is not in its set.
-func (t *Table) OldCaches(m *partmap.Map) (loading, behind bool) {
-	for database := 1; database < len(m.Databases); database++ {
-		if p := m.PartitionOfDatabase(database); m.IsCache(p) {
-			loading, behind = loading || t.Peek(p).Loading(), behind || t.Peek(p).IsOldCache(m)
+// OldDatabases reports whether this node has a database above 0 that is still to be loaded, and a cache that IsOldDatabase.
+func (t *Table) OldDatabases(m *partmap.Map) (loading, cachesBehind bool) {
+	for database := 1; database < partmap.Databases; database++ {
+		if c := t.slots[m.PartitionOfDatabase(database)].Load(); c != nil {
+			loading, cachesBehind = loading || c.Loading(), cachesBehind || m.IsCache(c.id) && c.IsOldDatabase(m)
 		}
 	}
-	return loading, behind
+	return loading, cachesBehind
 }
 
-// IsOldCache reports that the copy has a cache's keys, but hears of no evictions until it has caught up.
-func (c *Copy) IsOldCache(m *partmap.Map) bool {
-	return m.IsCache(c.id) && !slices.Contains(m.Entries[c.id].Set, c.env.Self) && c.evictableKeys(eviction.AllKeysLRU) > 0
+// IsOldDatabase reports that the copy has keys of a database above 0, but hears of no deletes until it has caught up.
+func (c *Copy) IsOldDatabase(m *partmap.Map) bool {
+	return m.DatabaseOf(c.id) != 0 && !slices.Contains(m.Entries[c.id].Set, c.env.Self) && c.evictableKeys(eviction.AllKeysLRU) > 0
 }
 
 func (c *Copy) evictableKeys(policy eviction.Policy) int {

@@ -48,6 +48,8 @@ type filler struct {
 	conn   *peer.Conn
 	turn   hugeTurn
 	inflow inflow
+
+	shrinks bool // see noteShrinking
 }
 
 func (ls *Links) fill(j job) {
@@ -55,7 +57,8 @@ func (ls *Links) fill(j job) {
 		return
 	}
 	ls.abandonRefills(func(r *refill) bool { return r.first.Copy() == j.intake.Copy() })
-	j.makesRoom = j.intake.Copy().IsOldCache(ls.Map())
+	m, c := ls.Map(), j.intake.Copy()
+	j.makesRoom = c.IsOldDatabase(m) && (m.IsCache(c.ID()) || j.kind == partition.Fill)
 	ls.enqueue(j.intake.Active().Node, ls.classOf(j), func(s *source) { s.fills = append(s.fills, j) })
 }
 
@@ -248,6 +251,8 @@ func (f *filler) fetchRecords(to *partition.Intake, q *bulkRequest) (more bool, 
 	}
 	q.Want, q.Epoch = wantRecords, to.Epoch()
 	err = f.conn.SendValue(q)
+	bytesAtFirst := to.Copy().SnapshotNeed().DataBytes
+	defer f.noteShrinking(false)
 	for next := q.Index; err == nil && !f.stopped.Load(); {
 		s, h, failed := receiveStretch(f.conn)
 		switch {
@@ -259,6 +264,7 @@ func (f *filler) fetchRecords(to *partition.Intake, q *bulkRequest) (more bool, 
 		for (f.Keeper.Journal.Backlog() > f.mostBacklog() || f.Keeper.Overrun()) && !f.stopped.Load() {
 			f.host.Sleep(time.Millisecond)
 		}
+		f.noteShrinking(to.Copy().SnapshotNeed().DataBytes < bytesAtFirst)
 		f.awaitRoom(q.Partition)
 		f.scheduler.Run(h.Advice.heed(f.scheduler), func(j *scheduler.Job) {
 			err = to.Fill(&s)

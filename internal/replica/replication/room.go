@@ -4,9 +4,10 @@ package replication
 // room which is kept for writes waits, for as long as the node's caches are shrinking.
 //
 // A node that returns has its caches at their old size, and they shrink only as they catch up. So they are filled first,
-// and other fills wait for them too.
+// and other fills wait for them too. They also wait for any fill that is replaying deletes.
 
 import (
+	"sync/atomic"
 	"time"
 
 	"example.com/baton/internal/platform/host"
@@ -27,7 +28,7 @@ type shrinking struct {
 
 // awaitRoom comes before each step of a fill.
 func (f *filler) awaitRoom(p record.PartitionID) {
-	for f.Map().HasCaches() && (f.awaitsOldCaches(p) || f.awaitsEvictions()) && !f.stopped.Load() {
+	for (f.awaitsOldCopies(p) || f.Map().HasCaches() && f.awaitsEvictions()) && !f.stopped.Load() {
 		f.noteInflow() // or others would begin, only to wait too
 		f.host.Sleep(turnPause)
 	}
@@ -53,25 +54,37 @@ func (ls *Links) awaitsEvictions() bool {
 	return keys > 0 && now.Sub(s.at) < evictionPatience
 }
 
-// awaitsOldCaches reports whether a fill should let the node's caches load and catch up first. One that has taken no
+// awaitsOldCopies reports whether a fill should let the node's other copies load and shrink first. One that has taken no
 // step for a while may be out.
-func (ls *Links) awaitsOldCaches(p record.PartitionID) bool {
-	m, now := ls.Map(), ls.host.Now()
+func (f *filler) awaitsOldCopies(p record.PartitionID) bool {
+	m, now := f.Map(), f.host.Now()
+	recent := func(at *atomic.Int64) bool {
+		return at.Load() != 0 && now.Sub(host.Instant(at.Load())) < evictionPatience
+	}
+	if f.shrinks {
+		f.shrankAt.Store(int64(now))
+	}
 	if m.IsCache(p) {
-		ls.cachesMovedAt.Store(int64(now))
+		f.cachesMovedAt.Store(int64(now))
 		return false
 	}
-	if classOf(m, p, ls.Endpoint.Member) == scheduler.Urgent {
+	if f.shrinks || classOf(m, p, f.Endpoint.Member) == scheduler.Urgent {
 		return false
 	}
-	switch loading, behind := ls.Copies.OldCaches(m); {
-	case loading: // the room that the node seems to have is theirs
-		ls.cachesMovedAt.Store(0)
-		return true
-	case !behind || !ls.lacksRoom():
-		ls.cachesMovedAt.Store(0)
-		return false
+	loading, cachesBehind := f.Copies.OldDatabases(m)
+	lacksRoom := !loading && f.lacksRoom() // while they load, the room that the node seems to have is theirs
+	if lacksRoom && cachesBehind {
+		f.cachesMovedAt.CompareAndSwap(0, int64(now))
+	} else {
+		f.cachesMovedAt.Store(0)
 	}
-	ls.cachesMovedAt.CompareAndSwap(0, int64(now))
-	return now.Sub(host.Instant(ls.cachesMovedAt.Load())) < evictionPatience
+	return loading || lacksRoom && (recent(&f.cachesMovedAt) || recent(&f.shrankAt))
+}
+
+// noteShrinking says whether the filler's copy is smaller than when its records began to come.
+func (f *filler) noteShrinking(shrinks bool) {
+	if f.shrinks && !shrinks {
+		f.shrankAt.Store(0)
+	}
+	f.shrinks = shrinks
 }
