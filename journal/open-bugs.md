@@ -81,9 +81,9 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | An early `SIGHUP` kills a gateway | `supervised/early_hangup_*.py` | [In part](bugs/hangup-killed-a-starting-gateway.md); Go unblocks the signal before any code can take it |
 | **Memory and disks** | | |
 | A snapshot keeps what is popped from a long list | `…ASnapshotOfALongQueue` | [In part](bugs/a-snapshot-kept-old-values-without-limit.md) |
-| Subscriptions may outgrow a small node (only read) | none | No |
+| Subscriptions outgrow a small node | `memory/subscriptions_outgrow_a_small_node.py` | No |
 | Fills of huge values outgrow a small node | `fills_of_huge_values_outgrow_a_small_node.py` | Yes |
-| A burst of loans gets `OOM` | `…ABurstOfLoans` | No |
+| A burst of loans gets `OOM` | `…ABurstOfLoans` | [Yes](bugs/open-a-burst-of-loans-is-refused.md) |
 | A dead gateway's replies crowd a node | `crowded_node_refuses_a_long_reply.py` | In part |
 | A node with a full disk stays out | `starved_node_needs_half_deleted.py`, `…AVoterWithNoRoom`, `…AQuotaThatLeaves` | In part |
 | **Consumers and tools** | | |

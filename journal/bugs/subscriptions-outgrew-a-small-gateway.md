@@ -18,4 +18,4 @@
 
 **Cost.** By default a gateway now takes about 1.3 million subscriptions in all, where it took 670,000 on each worker. A gateway whose subscriptions have used up the budget tracks no more keys.
 
-**What it leaves.** A node's own limits on these are still 256 MiB each, whatever its size.
+**Still open.** A node's own limits on these are still 256 MiB each, whatever its size. `e2e/known/memory/subscriptions_outgrow_a_small_node.py` takes one past 512 MiB with 2,076 channels of 60 KB. No fix has been tried.

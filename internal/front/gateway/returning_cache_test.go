@@ -33,7 +33,7 @@ func TestAReturningNodesCacheShrinksBeforeItsOtherDataGrows(t *testing.T) {
 	w.Squeeze(w.machines[1], w.machines[2], narrow)
 	w.start(2)
 	setLimit(2)
-	w.awaitLoad(2)
+	w.awaitLoadOfN2()
 	for began := w.Now(); w.Now() < began+10*time.Second; w.pass(5 * ms) {
 		if held := w.keyBytes(2); held >= limit {
 			t.Fatalf("the node holds %d bytes, and may hold %d", held, limit)

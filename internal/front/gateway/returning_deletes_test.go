@@ -34,7 +34,7 @@ func TestAReturningNodeReplaysDeletesBeforeItsOtherDataGrows(t *testing.T) {
 			for i, m := range w.machines {
 				m.Process().Go(func() { w.nodes[i].Reconfigure(node.Limits{MemoryLimit: limit, MaxConnections: 100}) })
 			}
-			w.awaitLoad(2)
+			w.awaitLoadOfN2()
 			for began := w.Now(); w.Now() < began+10*time.Second; w.pass(5 * ms) {
 				if held := w.keyBytes(2); held >= limit {
 					t.Fatalf("the node holds %d bytes, and may hold %d", held, limit)

@@ -33,12 +33,12 @@ func (w *world) returnAfterATrim(percent int64) (c *conn, data, limit int64) {
 	for i, m := range w.machines {
 		m.Process().Go(func() { w.nodes[i].Reconfigure(node.Limits{MemoryLimit: limit, MaxConnections: 100}) })
 	}
-	w.awaitLoad(2)
+	w.awaitLoadOfN2()
 	return c, data, limit
 }
 
-func (w *world) awaitLoad(i int) {
-	w.await(func() bool { return w.nodes[i].Keeper() != nil && w.nodes[i].Keeper().Loaded() })
+func (w *world) awaitLoadOfN2() {
+	w.await(func() bool { return w.nodes[2].Keeper() != nil && w.nodes[2].Keeper().Loaded() })
 }
 
 func (w *world) wantNewPagesOnN2(c *conn) {
@@ -86,7 +86,7 @@ func TestANodeWithNoRoomForTwoCopiesAlwaysHasOneOnItsDisk(t *testing.T) {
 			w.await(func() bool { most = max(most, w.keyBytes(2)); return cutNow(w.keyBytes(2), most, data) })
 			w.machines[2].PowerCut()
 			w.start(2)
-			if w.awaitLoad(2); w.keyBytes(2) < data*9/10 {
+			if w.awaitLoadOfN2(); w.keyBytes(2) < data*9/10 {
 				t.Errorf("it has loaded %d bytes of %d", w.keyBytes(2), data)
 			}
 			w.wantNewPagesOnN2(c)
