@@ -8,6 +8,6 @@
 
 **Fix.** A drained voter that is down passes its vote on at once, if all 101 are in use and another node has none.
 
-**Test.** `TestADrainedVoterThatIsSwitchedOffPassesItsVoteOn`.
+**Test.** `TestADrainedVoterThatIsSwitchedOffPassesItsVoteOn`. The tester's case ended with votes of 42, 29 and 30, and held, in one run.
 
 **Cost.** Restarting such a node costs two changes of voters.
