@@ -49,9 +49,9 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | A gateway's `ACL LOG` lacks a script's key | `…AGatewaysAuditLogLacksTheKey` | [Yes](bugs/acl-log-was-unreadable-or-lacked-a-key.md); it was undone |
 | A gateway of v0.4.0 hands over scripts with no owners | none | No |
 | **Outages and delays** | | |
-| A fill hangs for a rebalance, with no spare, or from the only copy | none | [In part](bugs/stuck-fill-kept-a-partition-out.md#while-the-partition-serves) |
-| A slow node that cannot take the writes falls behind, and is then needed | none | [In part](bugs/a-slow-node-was-left-behind-and-then-needed.md): the others follow |
-| A copy with no room holds up a drain, if no node is spare | none | [In part](bugs/a-short-disk-flapped-roles-and-gave-history-up.md#a-drain-never-ended); the rest is a choice |
+| A fill hangs for a rebalance, with no spare, or from the only copy | `…AMoveWaitsForAFill` | [In part](bugs/stuck-fill-kept-a-partition-out.md#while-the-partition-serves) |
+| A slow node that cannot take the writes falls behind, and is then needed | `…ANodeThatCannotTakeTheWrites` | [In part](bugs/a-slow-node-was-left-behind-and-then-needed.md): the others follow |
+| A copy with no room holds up a drain, if no node is spare | `…WithNoSpareADrainWaits` | [In part](bugs/a-short-disk-flapped-roles-and-gave-history-up.md#a-drain-never-ended); the rest is a choice |
 | A burst fails a live node over | `burst_fails_a_live_node_over.py` | [Yes](pulse.md) |
 | Restarts beside dead voters stop the cluster | `two_of_three_restart_beside_a_dead_node.py`, `restart_stops_a_bare_majority.py` | Yes |
 | Starved large clusters are slow, and change controller | `…AStreamWaitsOverFive`, `…StarvedNodesKeepChanging` | [Yes](fleet.md) |
@@ -82,6 +82,7 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | **Memory and disks** | | |
 | A snapshot keeps what is popped from a long list | `…ASnapshotOfALongQueue` | [In part](bugs/a-snapshot-kept-old-values-without-limit.md) |
 | Subscriptions outgrow a small node | `memory/subscriptions_outgrow_a_small_node.py` | No |
+| A fill outruns its copy's applying | `…ARecoveredFollowerTakesAll` | [In part](bugs/a-slow-follower-passed-its-memory-limit.md#records-that-it-had-not-applied) |
 | Fills of huge values outgrow a small node | `fills_of_huge_values_outgrow_a_small_node.py` | Yes |
 | A burst of loans gets `OOM` | `…ABurstOfLoans` | [Yes](bugs/open-a-burst-of-loans-is-refused.md) |
 | A dead gateway's replies crowd a node | `crowded_node_refuses_a_long_reply.py` | In part |

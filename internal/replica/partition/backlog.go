@@ -16,6 +16,7 @@ import (
 //
 // A pending copy is not admitted with a backlog, and would never lose one while writes come as fast as it applies them.
 // Holding them until it had could take many seconds. So it asks for short pauses, which leave the writers half its pace.
+// A slow node that only follows gets none. It is sent no more until it has caught up.
 
 const (
 	// backlogRecords is how many long records make a backlog: 4 MiB, or about a quarter of a second of the slowest work.
@@ -45,9 +46,9 @@ func (c *Copy) backlogBytes() int { return backlogRecords * cmp.Or(c.env.LongByt
 // must catch up says so too (pinned.go).
 func (f *Intake) backlog() backlog {
 	c := f.copy
-	switch least := c.backlogBytes(); {
+	switch {
 	case f.state == live && c.snapshotHoldsWrites():
-	case f.state != live || !c.keys.Lent() || c.log.BytesAfter(c.keys.Applied(), least) < least:
+	case f.state != live || !c.lagsInApplying():
 		return noBacklog
 	case f.goal != 0 && c.log.BytesAfter(c.keys.Applied(), f.goal+1) > f.goal:
 		return pauseWrites
@@ -93,12 +94,34 @@ func (f *Follower) heardBacklog(b backlog, now host.Instant) {
 	if f.hasBacklog, f.pausesUntil = b != noBacklog, 0; b == pauseWrites {
 		f.pausesUntil = now.Add(longestPause)
 	}
+	if f.onlyFollows && !f.hasBacklog {
+		f.list()
+	}
+}
+
+func (f *Follower) setOnlyFollows(only bool) {
+	if f.onlyFollows && !only {
+		f.list()
+	}
+	f.onlyFollows = only
+}
+
+// HasBacklog is for a fill, which is then to wait if the copy only follows.
+func (f *Intake) HasBacklog() bool {
+	c := f.copy
+	c.lock()
+	defer c.unlock()
+	return c.follow == f && c.lagsInApplying()
+}
+
+func (c *Copy) lagsInApplying() bool {
+	least := c.backlogBytes()
+	return c.keys.Lent() && c.log.BytesAfter(c.keys.Applied(), least) >= least
 }
 
 // outruns reports whether a copy that the active's writes need has a backlog, or another has asked for a pause.
-// One that saves slowly gets none, since it may only be following.
 func (l *lead) outruns(now host.Instant) bool {
 	behind := func(f *Follower) bool { return f.hasBacklog && f.state == live }
 	return slices.ContainsFunc(l.required, behind) ||
-		slices.ContainsFunc(l.followers, func(f *Follower) bool { return behind(f) && !f.savesSlowly && now < f.pausesUntil })
+		slices.ContainsFunc(l.followers, func(f *Follower) bool { return behind(f) && !f.onlyFollows && now < f.pausesUntil })
 }

@@ -50,6 +50,7 @@ type Follower struct {
 	awaitsLease bool // it is on its outlet's list of lessees
 	history     stock
 	hasBacklog  bool
+	onlyFollows bool // as of the last Tick
 	inSet       bool
 	required    bool
 	accepted    bool // the offer
@@ -147,7 +148,7 @@ func (f *Follower) nextMessage(now host.Instant) (m Message) {
 		if f.told < c.log.Saved {
 			m.Kind = Saved
 		}
-		if m.Saved, f.told = c.log.Saved, c.log.Saved; f.queue != nil {
+		if m.Saved, f.told = c.log.Saved, c.log.Saved; f.queue != nil || f.onlyFollows && f.hasBacklog {
 			break
 		}
 		if e := c.log.Read(f.next, c.log.Last.Index, log.MaxChunkBytes); !e.Empty() {

@@ -194,6 +194,12 @@ func (ls *Links) mostBacklog() int64 {
 	return fillBacklogBytes
 }
 
+// outrunsFollower reports that a copy which only follows has yet to apply much of what it has fetched.
+func (ls *Links) outrunsFollower(to *partition.Intake) bool {
+	m := ls.Map()
+	return m.DoesWithout(m.Entries[to.Copy().ID()], ls.Endpoint.Member.Node) && to.HasBacklog()
+}
+
 func (f *filler) connect() (err error) {
 	if f.conn != nil {
 		return nil
@@ -261,7 +267,7 @@ func (f *filler) fetchRecords(to *partition.Intake, q *bulkRequest) (more bool, 
 		case s.First != next:
 			return false, fmt.Errorf("asked for record %d, and was sent %d: %w", next, s.First, record.ErrMalformed)
 		}
-		for (f.Keeper.Journal.Backlog() > f.mostBacklog() || f.Keeper.Overrun()) && !f.stopped.Load() {
+		for (f.Keeper.Journal.Backlog() > f.mostBacklog() || f.Keeper.Overrun() || f.outrunsFollower(to)) && !f.stopped.Load() {
 			f.host.Sleep(time.Millisecond)
 		}
 		f.noteShrinking(to.Copy().SnapshotNeed().DataBytes < bytesAtFirst)
