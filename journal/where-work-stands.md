@@ -52,7 +52,7 @@ About one simulated seed in a thousand fails. In `pipelines`, that can be [the k
 ## Surges and large clusters
 
 - [A surge through many links](many-links.md) still leaves writes in doubt on nodes that get about a twentieth of a core, and dozens of large ones through 64 gateways if the disks stall as it begins. At level 4 the floors of heavy requests and crossings add up over gateways. Whether dividing them slows crossings needs a quiet run. Deferral is not begun.
-- [The surge](surges-with-faults.md#the-surge) through 64 gateways with a slow node has not run on enough cores since [credit was bounded](bugs/a-node-that-slowed-left-its-queue-in-doubt.md), nor have the sixty. A slow link leaves a few writes in doubt, which is not traced. The surge misses its share through one gateway, and its p99 with most faults through 64.
+- [The surge](surges-with-faults.md#the-surge) through 64 gateways with a slow node still left writes in doubt in one noisy run of three since [credit was bounded](bugs/a-node-that-slowed-left-its-queue-in-doubt.md). The sixty have not run with that. A slow link leaves a few writes in doubt, which is not traced. The surge misses its share through one gateway, and its p99 with most faults through 64.
 - [A bare write in doubt](many-links.md#a-bare-write-in-doubt) still has its connection refused on its healthy partitions.
 - With [the pulse](pulse.md), live nodes are [still failed over](fleet.md#4-the-controller) now and then on separate machines. That a node gives up its roles for a spent quota has been tested only in the simulator. One with 3% of a core left 23 writes in doubt.
 - At sixty nodes, [`churn` has no result](surges-with-faults.md#large-clusters) at full length, and `laggards` has one run. Of ten seeds on 105 starved nodes, two failed a live one over. Voters with no copies are not begun.

@@ -33,4 +33,6 @@
 `benchmarks surge --cases slow-node --gateways 64` left nothing in doubt in six runs of six when the nodes had cores to themselves. But nor did the old build, so four cores do not repeat [its first result](../surges-with-faults.md#the-surge). When nodes and gateways shared those cores, it left 0 to 158 in four runs, against 0 to 19 before.
 In a trace of such a run the queue was only 100 ms long. But the node then answered 700 to 1,600 requests a second, down from 19,000, since it also had to compete for its core. No credit that keeps a node busy survives that. It would take a node that refuses what has waited too long, and so a new field in each request.
 
+On twenty cores of a busy machine, three turns of that surge left a median of 0 writes in doubt, and 1,490 at worst. v0.5.0 left 1,680, and 2,730 at worst. So the aim of none is not met.
+
 Links that all start cold each assume 16. Against a simulated node that takes only 1,000 small requests a second, 64 of them left 3,600 writes in doubt before the first reports were answered and that backlog had gone, as they did before this fix.
