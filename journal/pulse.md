@@ -103,6 +103,6 @@ Once one node is back the others get a minute, or they would all be rebuilt whil
 ## Not built
 
 - **Voters without copies that stand first.** In the prototype such a controller had false failovers whenever late nodes were borne for only 1.2 s, and that is the limit that ships. It was not tried again.
-- **Resigning for slow commits, and a yardstick that counts stalls of over 60 ms.** The one controller that was replaced above resigned for its slow heartbeats, which it [no longer does among crowded peers](fleet.md#4-the-controller).
+- **Resigning for slow commits.** A yardstick that counts stalls of over 60 ms [came later](lag.md). The one controller that was replaced above resigned for its slow heartbeats, which it [no longer does among crowded peers](fleet.md#4-the-controller).
 - The two known issues in `node/short_of_cores_test.go` starve their nodes with `Pause`, which stops the pulse too. They should get twins with `Starve`.
 - **A real-time priority for the pulse.** By our reading of Linux's scheduler, a burst of a hundred new threads can keep even the shortest slice waiting for over 100 ms. That priority would end it, but takes a privilege. A trial showed nothing: the burst's case held in two runs with it, and in two without.

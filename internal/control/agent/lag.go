@@ -22,7 +22,7 @@ func (a *Agent) Lag() time.Duration { return time.Duration(a.lag.Load()) }
 
 func (a *Agent) measureLag(now host.Instant) {
 	var lag time.Duration
-	if a.voters > timing.Few {
+	if a.detector.AmongMany = a.voters > timing.Few; a.detector.AmongMany {
 		lag = timing.Strain(min(max(a.detector.UsualTrip()-a.Timing.CongestedTrip, 0), a.Timing.Late), a.voters)
 	}
 	const fadeTime = 10 * time.Second

@@ -250,6 +250,14 @@ func TestWhoIsSlow(t *testing.T) {
 			syncs(s, ms, a)
 			s.run(span)
 		}, admin.KeepsUp},
+		"one whose syncs are slow after all have stopped twice": {func(s *stage, a *actor) {
+			s.stutter(3*time.Second, 900*ms, 1500*ms, s.actors...)
+			for _, a := range s.actors {
+				a.vitals.Pause = 0
+			}
+			s.run(time.Second)
+			syncs(s, 600*ms, a)
+		}, admin.SlowDisk},
 		"all keep stopping":  {func(s *stage, _ *actor) { s.stutter(3*span, 150*ms, 200*ms, s.actors...) }, admin.KeepsUp},
 		"all syncs are slow": {func(s *stage, _ *actor) { syncs(s, 200*ms, s.actors...) }, admin.KeepsUp},
 		"this node's are slow too": {func(s *stage, a *actor) {
