@@ -33,7 +33,7 @@ We did not go by the timeout's slack, as polls and upstreams do. It is at its mo
 
 With 40 nodes on the same two cores, the failover took 1.9 and 1.0 s before, and 1.7 and 1.3 s after.
 
-A tester of this change (a model) found that long stalls, as a yardstick, hid a slow disk for 3.3 s in a cluster of five, where it had been found in 0.6 s. They now count only among over 16 voters, where two pauses of all nodes can still hide one for seconds. `TestWhoIsSlow` has the case.
+A tester of this change (a model) found that long stalls, as a yardstick, hid a slow disk for 3.3 s after two pauses of all nodes, where it had been found in 0.6 s. They now count only while the last round trips show a lag. To count them among any over 16 voters left the bug with 18. `TestWhoIsSlow` has the case.
 
 ## Why not five seconds
 

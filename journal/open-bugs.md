@@ -51,7 +51,7 @@ Worst first, in the order of [the manual's list](../docs/known-issues.md), which
 | **Outages and delays** | | |
 | A fill hangs for a rebalance, with no spare, or from the only copy | `…AMoveWaitsForAFill` | [In part](bugs/stuck-fill-kept-a-partition-out.md#while-the-partition-serves) |
 | A slow node that cannot take the writes falls behind, and is then needed | `…ANodeThatCannotTakeTheWrites` | [In part](bugs/a-slow-node-was-left-behind-and-then-needed.md): the others follow |
-| A copy with no room holds up a drain, if no node is spare | `…WithNoSpareADrainWaits` | [In part](bugs/a-short-disk-flapped-roles-and-gave-history-up.md#a-drain-never-ended); the rest is a choice |
+| A copy that is slow or has no room holds up a drain, if no node is spare | `…WithNoSpareADrainWaits` | [In part](bugs/a-short-disk-flapped-roles-and-gave-history-up.md#a-drain-never-ended); the rest is a choice |
 | A one-way cut leaves writes in doubt | `scale/one_way_cut_*.py` | [No](bugs/open-a-one-way-cut-leaves-writes-in-doubt.md) |
 | A burst fails a live node over | `burst_fails_a_live_node_over.py` | [Yes](pulse.md) |
 | Restarts beside dead voters stop the cluster | `two_of_three_restart_beside_a_dead_node.py`, `restart_stops_a_bare_majority.py` | Yes |

@@ -22,9 +22,10 @@ func (a *Agent) Lag() time.Duration { return time.Duration(a.lag.Load()) }
 
 func (a *Agent) measureLag(now host.Instant) {
 	var lag time.Duration
-	if a.detector.AmongMany = a.voters > timing.Few; a.detector.AmongMany {
+	if a.voters > timing.Few {
 		lag = timing.Strain(min(max(a.detector.UsualTrip()-a.Timing.CongestedTrip, 0), a.Timing.Late), a.voters)
 	}
+	a.detector.Lagging = lag > 0
 	const fadeTime = 10 * time.Second
 	left := max(1-now.Sub(a.peakAt).Seconds()/fadeTime.Seconds(), 0)
 	if a.group.Lag = time.Duration(float64(a.peak) * left); lag > a.group.Lag {
