@@ -23,4 +23,11 @@ By `scripts/cost`, at 769dde12. The first column is the figures that were record
 | 1,000 connections | 166 (149–176) | 166 (157–180) |
 | 256 pipelines of 16 | 494 (443–511) | 478 (430–515) |
 
-Both medians lie inside the earlier range. A supervised gateway, failovers and an archive's marks were not timed this way.
+Both medians lie inside the earlier range. Four turns of the later fixes, on another such machine, gave the same answer. Their instructions are within 0.2% of the table above.
+
+| | 4f054195 | 278258ff |
+|---|--:|--:|
+| 1,000 connections | 139 (136–162) | 141 (134–166) |
+| 256 pipelines of 16 | 443 (412–492) | 441 (427–482) |
+
+A supervised gateway, failovers and an archive's marks were not timed this way.

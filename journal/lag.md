@@ -26,6 +26,7 @@ Each row includes those above it.
 | Trials, freezes and the watchdog follow it too | 2 | 3, 2 | 25, not in 27 |
 | A lag that fades over 10 s, and a pulse that is borne for three | 3 | 1, 1, 1 | 20, 16, 19 |
 | The code that landed | 3 | 1, 1, 1 | 13, 13, 14 |
+| With the tester's find mended, on an idle machine | 2 | 1, 1 | 8.6, 9.3 |
 
 The first four rows were traced, which costs time. We first went by the last round trips alone. A voter's then ranged from 0.5 to 6 s within one run, and those that had just measured little gave up a controller that was pausing for 5.
 

@@ -7,7 +7,7 @@ Delete each line when it is done. [Open bugs](open-bugs.md) has each bug that is
 [Open bugs](open-bugs.md) lists them all, with their cases. About a dozen still have none. Next, in order:
 
 - **Losses and wrong answers with a fix left to try.** [A second reading](second-reading-of-open-bugs.md) names one for each. The worst are Celery's job in a long outage, three quick crashes, a stop that cuts a pipeline, and a power cut after a pause.
-- **Fixes that no tester has tried:** each fix of what the testers of the fixes found, since those found regressions in every group; `recover` during a refill; two old disks against a third; large tails on slow disks; a cache that shrinks for its copy. The recipes have only been read again.
+- **Fixes that no tester has tried:** each fix of what the testers of the fixes found, since those found regressions in every group; a node out of descriptors; hung fills; `recover` during a refill; two old disks against a third; large tails on slow disks; a cache that shrinks for its copy. The recipes have only been read again.
 - **The checker** has [a few wide excuses left](bugs/the-checker-excused-too-much.md). The faults that the simulator records for itself name no node, [so they excuse every partition](bugs/tests-that-were-eased.md). No workload has a standby, and only the simulator's have tracking and eviction.
 - **Testers' leads,** from reading or seen once:
   - `Spec.Pops` is false for an `EVAL` that has just left the cache, so such a pop may start with no trail.
@@ -15,6 +15,7 @@ Delete each line when it is done. [Open bugs](open-bugs.md) has each bug that is
   - One `BCAST` client with no prefix cut a gateway's writes to a third. 3,000 pipelined `MSET`s took 2.3 s, against v0.5.0's 1.5.
   - A cache was emptied in a rebuild where 33 MiB fitted. A flushed database is freed slowly, and another's load once got `OOM`. A load through the file that takes over 5 s may pass for a hung fill.
   - Three nodes that share partitions, two with wrong clocks, may slew away from the others without end. Over a round trip of 250 ms no heartbeat's time counts, so no clock may start. With the regions' clocks 1 s apart, fail-backs left `TIME` 1.7 s ahead.
+  - Zone cuts failed live nodes over in 3 of 15 runs of over 101 nodes, on busy cores. A node with a narrow outbound link is called down again and again.
   - A shipper that was frozen could change a promoted cluster's copies. A cache's policy can reach the standby one mark late. A seal or the way back seemed to create all 15 databases.
 - **[Deadlines](deadlines.md)** refuse a late write only when it is due, so one can still be left in doubt behind an outage or slow syncs.
 - **Costs to win back:** a supervised gateway now keeps every connection, which leaves the short way and has no quick refusals in an overload (not measured). [A replaced snapshot](bugs/a-power-cut-spoiled-removed-files.md) costs a second sync. Marks wait for the slowest node. [The bound on credit](bugs/a-node-that-slowed-left-its-queue-in-doubt.md) and [the controller's lag](lag.md) have not run on many machines. Only [the plain on-sale](cost-of-the-fixes-since-v0.5.md) has been timed against v0.5.0 in turn.
