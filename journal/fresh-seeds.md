@@ -46,3 +46,9 @@ About 6,000 seeds ran while [the excuses were narrowed](bugs/the-checker-excused
 - **`pipelines` 200060 at 83948eb8.** A key expired about 70 ms early. Its active had been paused for 247 ms with its clock stopped, and all disks stalled 34 ms later, before a power cut. That is [the known limit](bugs/a-power-cut-after-a-pause-ended-holds-early.md).
 - **`transactions` 400131 at 629cb87a.** Transactions timed out in a calm, one with `UNKNOWN`. A node had come back after 7 s of large values, and was catching up through a journal of 512 KiB. Once it had rejoined one partition's set, that partition's saves took 150 ms for 3 s, probably behind the other partitions' fills. [A scripted case](patches/catching-up-through-a-tiny-journal.patch) shows saves of up to 151 ms with that journal, and none over 60 ms with one of 64 MiB. Real ones have at least 128 MiB, so it is not listed as a known issue. A backlog of many such journals has not been tried.
 - **`transactions` 400256 at 629cb87a.** Three contended transactions were refused in a calm, after a power cut of seven nodes with five copies. The sets took 0.5 s more to grow back and hand over, and no rival was served in that time. It is [a wait that meets an outage](rivals-and-faults.md), with a lull 40 ms longer than the checker excuses.
+
+At 278258ff, 250 new seeds of each of the fifteen families ran, from 9000001. Three of the 3,750 failed. None lost data or gave a wrong answer. All are open, and traced only this far:
+
+- **`caches` 9000142.** Writes to database 0 got `OOM` while a cache had memory. A replica was cut off for 0.5 s, all three copies were needed, and a spare was being filled. So the cache's partition could probably save no eviction. We did not find which node was full.
+- **`recovery` 9000222.** A transaction got `UNKNOWN` after its timeout of 0.7 s, though its database took a direct write meanwhile. One node was dead, and two had slow disks. That write took 0.2 s, so it may be the known doubt behind slow syncs.
+- **`transactions` 9000231.** Two consumers did not drain in time, in a world with one node, large values and a history of 32 KiB. One was still in the third epoch. We did not find whether they were slow or stuck.

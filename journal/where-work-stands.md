@@ -7,6 +7,7 @@ Delete each line when it is done. [Open bugs](open-bugs.md) has each bug that is
 [Open bugs](open-bugs.md) lists them all, with their cases. About a dozen still have none. Next, in order:
 
 - **Losses and wrong answers with a fix left to try.** [A second reading](second-reading-of-open-bugs.md) names one for each. The worst are Celery's job in a long outage, three quick crashes, a stop that cuts a pipeline, and a power cut after a pause.
+- **[Three seeds that fail](fresh-seeds.md#under-the-stricter-checker)** at 278258ff are only partly traced, and have no case. The `OOM` beside a cache comes first.
 - **Fixes that no tester has tried:** each fix of what the testers of the fixes found, since those found regressions in every group; a node out of descriptors; hung fills; `recover` during a refill; two old disks against a third; large tails on slow disks; a cache that shrinks for its copy. The recipes have only been read again.
 - **The checker** has [a few wide excuses left](bugs/the-checker-excused-too-much.md). The faults that the simulator records for itself name no node, [so they excuse every partition](bugs/tests-that-were-eased.md). No workload has a standby, and only the simulator's have tracking and eviction.
 - **Testers' leads,** from reading or seen once:
