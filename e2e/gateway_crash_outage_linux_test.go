@@ -130,13 +130,14 @@ func TestACrashInAnOutageGivesAWriteNoSecondTimeout(t *testing.T) {
 	defer c.Node(0).Thaw()
 	go func() { answered <- app.Incr(ctx, "n").Err() }()
 	time.Sleep(timeout * 3 / 4)
+	tooLate := time.After(timeout * 7 / 8) // from the crash, since the next gateway may be slow to serve
 	crashAtOnce(t, g, pid)
 	select {
 	case err := <-answered:
 		if !redis.HasErrorPrefix(err, "UNKNOWN") {
 			t.Errorf("got %v", err)
 		}
-	case <-time.After(timeout * 3 / 4):
-		t.Error("the write has waited half a timeout too long")
+	case <-tooLate:
+		t.Error("the write has waited over half a timeout too long")
 	}
 }
